@@ -1683,6 +1683,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/seal/assure": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Ends a warning that sealing left. */
+        post: operations["assure"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/unlock": {
         parameters: {
             query?: never;
@@ -1799,6 +1816,11 @@ export interface components {
             /** @description What must still happen before the newcomer can join, if a hub could not be told. */
             caveat?: string | null;
         };
+        /**
+         * @description What the user says about the last sealing.
+         * @enum {string}
+         */
+        Assurance: "phrase_is_written" | "no_backup_got_out";
         /** @description A file that is durable here, and listed. */
         Attached: components["schemas"]["Signed"] & {
             /** @description The id of the exhibit. */
@@ -2036,7 +2058,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "awaits_showing" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "awaits_showing" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "earlier_backups" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
         /** @description A yes to a preview. */
         Consent: {
             /** @description What was previewed. */
@@ -2686,6 +2708,8 @@ export interface components {
         Identity: {
             /** @description Their key as words, which an admin can check with them before giving them a role. */
             fingerprint: string;
+            /** @description Whether it is sealed, and this person has not said that its recovery phrase is written down. */
+            is_phrase_unwritten?: boolean;
             /** @description Whether this home is under a passphrase or the system's keychain. */
             is_sealed: boolean;
             /** @description Their key. */
@@ -3179,6 +3203,11 @@ export interface components {
             secret: string;
             /** @description What follows `Authorization: Bearer`, until this peer stops. */
             token: string;
+            /**
+             * @description In hexadecimal, the key under which a page encrypts the unsaved typing that it keeps. A page must not store
+             *     it. It follows from the identity, so it outlasts the home's being restored or recovered.
+             */
+            typing_key: string;
         };
         /** @description What one author's excluded edits would add, take away or replace at one place. */
         Passage: {
@@ -3371,9 +3400,11 @@ export interface components {
             /** @description Whether it is at a hub for every other member to collect. That is not yet delivery. */
             left_at_hub: boolean;
         };
-        /** @description The key of a home, as words. */
+        /** @description The key of a home, and what opens its disk, as words. */
         RecoveryPhrase: {
-            /** @description Twenty-four words. Whoever has them can act as this person, and read this home. */
+            /** @description Whether a phrase that this home showed before opens it just as well, so that one paper is enough. */
+            has_earlier?: boolean;
+            /** @description Thirty-six words. Whoever has them can act as this person, and read this home. */
             phrase: string;
         };
         /** @description Words that the second of two versions formats differently. */
@@ -4096,6 +4127,7 @@ export type Acted = components['schemas']['Acted'];
 export type Alert = components['schemas']['Alert'];
 export type Approve = components['schemas']['Approve'];
 export type Approved = components['schemas']['Approved'];
+export type Assurance = components['schemas']['Assurance'];
 export type Attached = components['schemas']['Attached'];
 export type Attribute = components['schemas']['Attribute'];
 export type Await = components['schemas']['Await'];
@@ -7970,6 +8002,38 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["RecoveryPhrase"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    assure: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Assurance"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Identity"];
                 };
             };
             /** @description Why it failed, and what to try */
