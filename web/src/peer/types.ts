@@ -1827,7 +1827,7 @@ export interface components {
             exhibit: string;
         };
         /** @enum {string} */
-        Attribute: "paragraph" | "bold" | "italic" | "underline" | "strike" | "code" | "link" | "note";
+        Attribute: "paragraph" | "bold" | "italic" | "underline" | "strike" | "code" | "link" | "note" | "direction";
         /** @description Operations to wait for. */
         Await: components["schemas"]["Names"] & {
             /**
