@@ -1,6 +1,6 @@
 //! What a comment says of itself beyond its text: when it was written, and on which words if those have gone.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Dossier, Thread};
 use crate::{
@@ -39,9 +39,9 @@ impl Dossier {
             chars
         };
         let all = Vec::from_iter(threads.iter().map(chars_of));
-        let deletions = self.first_deletions(all.iter().flatten().copied());
+        let deletions = self.first_deletions(all.iter().flatten().copied().collect());
         let quote = |chars: &Vec<Char>| {
-            let deletion = |char: &Char| deletions.get(char).copied().flatten();
+            let deletion = |char: &Char| deletions.get(char).copied();
             let ends = chars.first().into_iter().chain(chars.last());
             let then = ends.filter_map(deletion).min().unwrap_or(self.graph.end());
             let showed = |char: &Char| {
@@ -55,23 +55,25 @@ impl Dossier {
     }
 
     /// For each of some characters, the first counted deletion of it to arrive. A run of keystrokes is one.
-    fn first_deletions(&self, chars: impl Iterator<Item = Char>) -> BTreeMap<Char, Option<Op>> {
-        let (view, mut found) = (self.now(), BTreeMap::from_iter(chars.map(|it| (it, None::<Op>))));
-        let branches = self.graph.branches().take(if found.is_empty() { 0 } else { usize::MAX });
-        for (id, _) in branches {
+    fn first_deletions(&self, mut sought: BTreeSet<Char>) -> BTreeMap<Char, Op> {
+        if sought.is_empty() {
+            return BTreeMap::new();
+        }
+        let (view, mut deletions) = (self.now(), Vec::new());
+        for (id, _) in self.graph.branches() {
             for piece in view.counted(id).flat_map(|seqs| self.graph.pieces_on(id, seqs)) {
-                if !matches!(
-                    piece.effect(),
-                    Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. })
-                ) {
-                    continue;
-                }
-                for Range { start, end } in piece.chars() {
-                    for (_, first) in found.range_mut(start..end) {
-                        *first = Some(first.map_or(piece.first(), |it| it.min(piece.first())));
-                    }
+                if let Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. }) = piece.effect() {
+                    let relevant =
+                        piece.chars().filter(|it| sought.range(it.clone()).next().is_some());
+                    deletions.extend(relevant.map(|chars| (piece.first(), chars)));
                 }
             }
+        }
+        // Each character is visited once, however often it has been deleted.
+        deletions.sort_unstable_by_key(|it| it.0);
+        let mut found = BTreeMap::new();
+        for (op, chars) in deletions {
+            found.extend(sought.extract_if(chars, |_| true).map(|char| (char, op)));
         }
         found
     }
