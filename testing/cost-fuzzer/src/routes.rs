@@ -118,6 +118,7 @@ fn bodies(history: &History) -> Vec<(&'static str, Value)> {
         ("dismiss", json!({})),
         ("restore", json!({"by": attacker})),
         ("write-anyway", json!({})),
+        ("still-a-member", json!({"who": colleague})),
         ("contest", json!({})),
         ("confirm", json!({"who": leaver})),
         ("grant", json!({"who": leaver, "role": "reader"})),
