@@ -39,6 +39,11 @@ Someone who is let back in starts again as a first visitor does.
 An author now posts her own new work whatever labels say. Her first visit to a hub sets the line between old and new, or each of 300 members would post her whole history at a new one.
 The rest is said and not guessed: who has reported the work, who has never been heard from there, and whose copy stands in.
 
+## Work that is only reported
+
+A Report that names work which is not here now keeps a backup from passing for whole. It does not make the laptop ask for an answer, or change what `sync` says: in a busy dossier that is often true for a moment.
+Excluded tips count only if the reporter says that they fit the allowance, or one flood that a colleague had loaded would fail everyone's backups.
+
 ## Half a copy from 0.2.0
 
 A copy now records that it was founded here or has matched a whole one. Asking a sync of every upgraded home would have failed honest nightly backups, so it is asked only of one that an earlier version left listening,

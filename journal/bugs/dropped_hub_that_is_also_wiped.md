@@ -15,6 +15,6 @@ For a while any connected colleague lifted that doubt, even a fellow absentee. N
 
 The same holds for an admin who lists a hub and first visits it after another has dropped it and it has been wiped. To her it is a new hub.
 
-**What is said instead.** "Left" now [claims only what is known](../slips.md#left): the hub holds the work, sealed for Ann, who has not been heard from there and may be using another.
+**What is said instead.** "Left" now [claims only what is known](../slips.md#left): the hub holds the work, sealed for Ann, who has not been heard from there.
 
 **Test.** `gaps::at_a_dropped_hub_that_was_left_early_and_then_wiped_nobody_is_said_to_come`.

@@ -179,6 +179,7 @@ impl<D: Disk> Collector<'_, D> {
                         self.mailbox.unvouched_through = 0;
                     }
                     self.mailbox.awaited.forget(poster);
+                    self.mailbox.reported.forget(poster);
                 } else if is_for_user && !lacking.is_empty() {
                     self.note_failure(poster, lacking);
                 }
@@ -279,6 +280,11 @@ impl<D: Disk> Collector<'_, D> {
         } else if self.replica.dossier().permissions().roster.standing(poster).is_some() {
             let graph = self.replica.dossier().graph();
             mailbox.coverage.note_report(graph, poster, parcel.serial, report);
+            if report.is_complete {
+                mailbox.reported.note(self.replica, poster, report);
+            } else {
+                mailbox.reported.forget(poster);
+            }
             mailbox.long_work.holders.remove(&poster);
             mailbox
                 .long_work

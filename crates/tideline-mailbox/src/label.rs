@@ -51,6 +51,8 @@ pub(crate) struct Report {
     pub doubts: Vec<Key>,
     /// Some of the tips that the poster's disk has lost.
     pub lost: Vec<Name>,
+    /// Those of its `tips` that are of excluded edits, and within their author's allowance.
+    pub spare: Vec<Name>,
 }
 
 /// Those of a parcel's audience who have been left all that it builds on: a bit for each.
@@ -111,12 +113,13 @@ impl Label {
                 out.put_bytes(&served.0);
                 out.put_list(tips, Name::encode);
             }
-            Self::Report(Report { tips, is_complete, has_gap, doubts, lost }) => {
+            Self::Report(Report { tips, is_complete, has_gap, doubts, lost, spare }) => {
                 out.put_byte(if *has_gap { 8 } else { 3 });
                 out.put_list(tips, Name::encode);
                 out.put_byte((*is_complete).into());
                 encode_keys(doubts, out);
                 out.put_list(lost, Name::encode);
+                out.put_list(spare, Name::encode);
             }
         }
         bytes
@@ -156,6 +159,8 @@ impl Label {
                 has_gap: kind == 8,
                 doubts: from.list(limits::DOUBTS, "a report", Key::decode)?,
                 lost: decode_lost_tips(from)?,
+                // A report of 0.3.0 ends here.
+                spare: if from.rest().is_empty() { Vec::new() } else { decode_names(from)? },
             }),
             4 => Self::Notices { served: Served::default(), removals: removals(from)? },
             6 => Self::Notices { served: served(from)?, removals: removals(from)? },

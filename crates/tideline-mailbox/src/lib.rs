@@ -34,6 +34,7 @@ mod put_off;
 mod reach;
 mod removals;
 mod repair;
+mod reported;
 mod sealer;
 mod shortage;
 mod slip;

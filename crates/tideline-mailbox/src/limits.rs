@@ -79,6 +79,8 @@ pub(crate) const SOUGHT_BYTES: usize = tideline_sync::limits::FIRST_HAND_BYTES a
 pub(crate) const SOUGHT_WORK: u64 = 3 * SOUGHT_BYTES as u64;
 /// How much work it spends on reading those, for one member's pack after another.
 pub(crate) const DISOWNED_SEARCH_WORK: u64 = 2 * SOUGHT_WORK;
+/// How many of the names in one report are waited for.
+pub(crate) const AWAITED_OF_A_REPORT: usize = 16;
 /// The most excluded tips that a colleague is remembered to hold.
 pub(crate) const HELD_EXCLUDED_TIPS: usize = 512;
 /// The most round trips in a visit, so that a hub with endless pages cannot keep a laptop busy.

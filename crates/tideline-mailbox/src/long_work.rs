@@ -26,6 +26,8 @@ pub(crate) struct LongWork {
     offer: Option<Offer>,
     /// The excluded tips that each colleague holds or has been left. Coverage forgets what is not loaded.
     pub holders: BTreeMap<Key, Vec<Name>>,
+    /// The digest of what the user was last made to report, since the hub had no room for it.
+    reported: Option<Digest>,
     /// Whether the host has been asked to load what it has set aside. It is not saved.
     is_loaded: bool,
 }
@@ -111,7 +113,9 @@ impl LongWork {
         Ok(Self { offer, ..Self::default() })
     }
 
+    /// Appends what a record of format 7 did not have.
     pub fn encode_holders(&self, out: &mut Vec<u8>) {
+        out.put_option(self.reported, |digest, out| out.put(&digest.0));
         out.put_list(&Vec::from_iter(&self.holders), |(key, tips), out| {
             out.put(&key.0);
             out.put_list(tips, Name::encode);
@@ -119,6 +123,7 @@ impl LongWork {
     }
 
     pub fn decode_holders(&mut self, from: &mut Reader) -> Result<(), Malformed> {
+        self.reported = from.option(|from| from.array().map(Digest))?;
         let holder =
             |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, decode_names(from)?));
         self.holders = from.list(usize::MAX, "a mailbox's record", holder)?.into_iter().collect();
@@ -132,6 +137,14 @@ impl Mailbox {
         !self.is_crowded
             && self.losses.left_s(limits::PROMPT_REPOSTS, now_s) == 0
             && room_bytes > limits::RESERVED_FROM_LOST_WORK_BYTES
+    }
+
+    /// Has the user report, once, the excluded work for which the hub has no room, so that colleagues know what they lack.
+    pub(crate) fn report_long_work<D: Disk>(&mut self, replica: &Replica<D>) {
+        let digest = Some(digest_of_offer(replica));
+        if std::mem::replace(&mut self.long_work.reported, digest) != digest {
+            self.repair.make_report_due();
+        }
     }
 
     /// Whether work that is set aside here is to be left for a colleague.

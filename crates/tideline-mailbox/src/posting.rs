@@ -4,11 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Digest, Key, Notice, Op, OpId, PackOptions, Permissions, Role,
-    graph::{Cut, Graph, Piece},
+    Digest, Key, Log, Notice, Op, OpId, PackOptions, Permissions, Role,
+    graph::{Cut, Graph, Name, Piece},
     rule::Entry,
 };
-use tideline_sync::{Access, Bare, Disk, Message, Replica};
+use tideline_sync::{
+    Access, Bare, Disk, Message, Replica,
+    limits::{ALLOWANCE_BRANCHES, ALLOWANCE_BYTES},
+};
 
 use crate::{
     Mailbox, Shortfall,
@@ -294,6 +297,12 @@ impl<'a, D: Disk> Post<'a, D> {
         }
         let least = common(self.covered.values().map(|it| &it.operations));
         let has_room = mailbox.has_spare_room(room_bytes, now_s);
+        let lacks_some = |least: &Cut| {
+            !least.covers(&graph.whole()) || !self.replica.tips_set_aside().is_empty()
+        };
+        if !has_room && least.as_ref().is_some_and(|it| it.covers(essentials) && lacks_some(it)) {
+            mailbox.report_long_work(self.replica);
+        }
         let Some(mut have) = least.filter(|it| has_room && it.covers(essentials)) else { return };
         if mailbox.owes_set_aside_work(self.replica, room_bytes, now_s) {
             self.has_deferred = true;
@@ -304,7 +313,7 @@ impl<'a, D: Disk> Post<'a, D> {
             let mut want = have.clone();
             graph.add_provable_history(&mut want, tips);
             let lacking = graph.pieces_between(&have, &want);
-            if have.covers(&want) || !fits(lacking, tideline_sync::limits::ALLOWANCE_BYTES) {
+            if have.covers(&want) || !fits(lacking, ALLOWANCE_BYTES) {
                 continue;
             }
             let what = *what.get_or_insert_with(|| long_work::digest_of_offer(self.replica));
@@ -575,6 +584,24 @@ impl<'a, D: Disk> Post<'a, D> {
         self.parcels.len() > before
     }
 
+    /// The tips of the excluded edits that colleagues would keep.
+    fn spare_tips(&self) -> Vec<Name> {
+        let (graph, essentials) = (self.graph(), self.replica.essentials());
+        let mut spare = self.replica.tips_set_aside();
+        for tips in tips_beyond(graph, essentials).into_values() {
+            let mut want = essentials.clone();
+            graph.add_provable_history(&mut want, tips.iter().copied());
+            if tips.len() <= ALLOWANCE_BRANCHES
+                && fits(graph.pieces_between(essentials, &want), ALLOWANCE_BYTES)
+            {
+                spare.extend(tips.into_iter().map(|tip| graph.name(tip)));
+            }
+        }
+        spare.retain(|it| it.log == Log::Edits);
+        spare.truncate(limits::AWAITED_OF_A_REPORT);
+        spare
+    }
+
     fn add_report(&mut self, mailbox: &Mailbox) {
         let (graph, is_complete) = (self.graph(), self.replica.is_complete());
         let mut tips = ends_beyond(graph, self.replica.essentials(), &Cut::default());
@@ -593,7 +620,8 @@ impl<'a, D: Disk> Post<'a, D> {
             // Someone for whom no colleague has vouched asks for an answer before any parcel expires.
             let has_gap = mailbox.has_gap(self.replica) || mailbox.is_unvouched();
             let lost = self.replica.lost_tips();
-            let report = Report { tips, is_complete, has_gap, doubts, lost };
+            let report =
+                Report { tips, is_complete, has_gap, doubts, lost, spare: self.spare_tips() };
             self.push(audience, Label::Report(report), None);
         }
     }

@@ -93,11 +93,12 @@ impl Mailbox {
     /// Takes each colleague who is connected and in sync as having answered for missed parcels, since all
     /// that they hold is here. Says whether that is news.
     pub fn note_direct_answers<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
-        if !self.gap.is_noted() || self.gap.loss.is_none() && !self.gap.may_lack_work(replica) {
-            return false;
+        let is_news = self.forget_reports_of_those_in_sync(replica);
+        if self.gap.loss.is_none() && !self.gap.may_lack_work(replica) {
+            return is_news;
         }
         let is_in_sync = |key| replica.progress(key).is_some_and(|it| it.is_in_sync);
-        self.take_answers(replica, is_in_sync)
+        self.take_answers(replica, is_in_sync) || is_news
     }
 
     /// The same for those who have shown as much in the `other` mailbox, at the hub with this key, since

@@ -103,9 +103,11 @@ impl Mailbox {
         self.unheeded.review(replica);
     }
 
-    /// Whether such word is waiting, or work has been missed. The host must then keep this mailbox in mind, even
+    /// Whether such word is waiting, or work has been missed or only reported. The host must then keep this mailbox in mind, even
     /// if it no longer visits its hub.
     pub fn is_unsettled<D: Disk>(&self, replica: &Replica<D>) -> bool {
-        !self.unheeded.0.is_empty() || self.has_missed_work(replica)
+        !self.unheeded.0.is_empty()
+            || self.has_missed_work(replica)
+            || !self.reported_work(replica).is_empty()
     }
 }

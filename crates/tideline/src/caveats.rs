@@ -56,6 +56,9 @@ pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
         Lack::Shown(who) => {
             format!("work that {} showed in a sync which did not finish", name(who))
         }
+        Lack::Reported(who) => {
+            format!("work that {} holds, and that no hub has brought", name(who))
+        }
         Lack::Announced(who) => {
             format!("a change of permissions by {}, of which only word has come", name(who))
         }

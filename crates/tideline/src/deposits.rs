@@ -46,7 +46,7 @@ pub(crate) fn receipt(view: &View, receipt: &Receipt) -> Option<String> {
         (
             unseen,
             format!(
-                "{} {} not been heard from at that hub, and may be using another.",
+                "{} {} not yet been heard from at that hub.",
                 people(view, unseen),
                 has(unseen)
             ),

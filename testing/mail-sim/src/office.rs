@@ -166,6 +166,12 @@ impl Office {
         mailbox.uncollected(&laptop.replica).is_none()
     }
 
+    /// Whether someone's backups fail for want of work that a colleague has reported.
+    pub fn awaits_reported_work(&self, name: &str) -> bool {
+        let Person { laptop, mailbox, .. } = &self.people[name];
+        !mailbox.reported_work(&laptop.replica).is_empty()
+    }
+
     /// Everyone who was ever invited.
     pub fn names(&self) -> Vec<&'static str> {
         self.people.keys().copied().collect()

@@ -78,10 +78,11 @@ impl OpenDossier {
         shown
     }
 
-    /// What a backup of this copy says that it awaits: that work, and what slips name of the work that was
-    /// missed at hubs. If it may lack more than a restored copy could wait for, the list has [`unnamed`].
+    /// What a backup of this copy says that it awaits: that work, and what slips and reports name at
+    /// hubs. If it may lack more than a restored copy could wait for, the list has [`unnamed`].
     pub fn awaited_by_backup(&mut self) -> Vec<(Key, Name)> {
-        let (missed, has_more) = self.missed_at_hubs();
+        let (mut missed, has_more) = self.missed_at_hubs();
+        missed.extend(self.reported_at_hubs());
         let (named, rest): (Vec<_>, Vec<_>) =
             missed.into_iter().partition(|it| self.is_awaited(it));
         let mut all = [self.awaited_work(), named].concat();

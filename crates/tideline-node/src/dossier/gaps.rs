@@ -67,6 +67,17 @@ impl OpenDossier {
         (named, has_more)
     }
 
+    /// The work that members have reported at hubs and that has not come, each operation with such a member.
+    pub(super) fn reported_at_hubs(&mut self) -> Vec<(Key, Name)> {
+        let (records, mut all) = (self.records(), Vec::new());
+        for key in self.hubs_on_account() {
+            all.extend(
+                self.mailboxes.get(key, &records, &self.replica).reported_work(&self.replica),
+            );
+        }
+        all
+    }
+
     /// Has the colleagues who are in sync answer for parcels that were missed at a hub.
     pub(super) fn review_gaps(&mut self) {
         if !self.replica.is_complete() || self.replica.holdings().next().is_none() {

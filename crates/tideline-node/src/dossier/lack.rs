@@ -25,6 +25,8 @@ pub enum Lack {
     RestOfBackup,
     /// This member showed work in a sync that did not bring it.
     Shown(Key),
+    /// This member has reported at a hub that they hold work which has not come.
+    Reported(Key),
     /// Only word has come of this member's change of permissions.
     Announced(Key),
     /// Only part has come of this editor's large change.
@@ -81,10 +83,13 @@ impl OpenDossier {
         if self.is_short_backup() {
             signs.add(Lack::RestOfBackup, b"backup");
         }
-        for (by, name) in self.awaited_work() {
+        let shown = self.awaited_work().into_iter().map(|(by, name)| (Lack::Shown(by), name));
+        let reported =
+            self.reported_at_hubs().into_iter().map(|(by, name)| (Lack::Reported(by), name));
+        for (lack, name) in shown.chain(reported) {
             let mut bytes = Vec::new();
             name.encode(&mut bytes);
-            signs.add(Lack::Shown(by), &bytes);
+            signs.add(lack, &bytes);
         }
         for (hub, why, mark) in self.uncollected_by_hub() {
             // Every visit that is under way has more to read.

@@ -144,7 +144,12 @@ impl<D: Disk> Replica<D> {
             .collect()
     }
 
-    /// Asks for that work, so that it can be left for colleagues.
+    /// Whether an excluded operation would surely be taken, since none of its log is set aside and nobody's is declined.
+    pub fn has_room_for_excluded(&self, name: &Name) -> bool {
+        self.no_room_for.is_empty() && !self.manifest().parts.iter().any(|it| it.is_in_log_of(name))
+    }
+
+    /// Asks for the work that is set aside, so that it can be left for colleagues.
     pub fn want_set_aside(&mut self) {
         self.events.push_back(Event::SetAsideWanted(self.owner()));
     }

@@ -1,9 +1,10 @@
-//! Slips name what lost parcels held, so a laptop waits for just that.
+//! Slips name what lost parcels held, and reports what has not come, so a laptop waits for just that.
 
 use anyhow::Result;
 use tideline_core::Role;
 use tideline_hub::Store;
 use tideline_mail_sim::{Lie, Office};
+use tideline_mailbox::limits::QUOTA_BYTES;
 
 use crate::SLIP_DAYS;
 
@@ -125,5 +126,40 @@ fn someone_for_whom_a_parcel_was_never_sealed_does_not_end_the_wait_for_it() -> 
         office.visits(&["dee", "ann"])?;
         assert!(office.text("ann") == "Missed. " && office.says_all_is_collected("ann"), "{days}");
     }
+    Ok(())
+}
+
+#[test]
+fn work_that_a_report_names_is_awaited_until_it_comes_or_its_reporter_is_removed() -> Result<()> {
+    for is_removed in [false, true] {
+        let mut office = Office::of_editors(&["ben"])?;
+        office.write("ben", "Hidden. ")?;
+        office.visits(&["ben"])?;
+        office.hub.hidden.insert(office.hub.last_serial());
+        office.days_pass(1);
+        office.visits(&["ben", "ann"])?;
+        office.restart("ann")?;
+        assert!(office.awaits_reported_work("ann"));
+        match is_removed {
+            true => office.remove("ann", "ben")?,
+            false => office.visits(&["ben", "ann"])?,
+        }
+        assert!(!office.awaits_reported_work("ann"));
+    }
+    Ok(())
+}
+
+#[test]
+fn so_is_excluded_work_for_which_the_hub_has_no_room() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "dee"])?;
+    office.write("dee", &"x".repeat(1_000_000))?;
+    office.remove("ann", "dee")?;
+    office.hand_over("dee", "ann")?;
+    office.spend_quota("ann", QUOTA_BYTES / 4);
+    office.visits(&["ann", "ben"])?;
+    assert!(office.awaits_reported_work("ben"));
+    office.days_pass(2);
+    office.visits(&["ann", "ben"])?;
+    assert!(!office.awaits_reported_work("ben"));
     Ok(())
 }
