@@ -107,7 +107,8 @@ impl<'a, D: Disk> Post<'a, D> {
         }
         let mut word = Self::empty(mailbox, replica, self.is_volunteer, now_s);
         word.add_notices(self.members, Served::default(), latest, notices, Message::Notices);
-        word.is_urgent = true;
+        // What a full hub keeps in reserve is for new removals.
+        word.is_urgent = !mailbox.is_crowded;
         word
     }
 

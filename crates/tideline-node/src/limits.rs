@@ -227,6 +227,8 @@ pub const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(4);
 
 /// How often a mailbox is visited if nothing calls for it. Colleagues who are online sync directly.
 pub const MAIL_POLL: Duration = Duration::from_secs(60);
+/// It is visited within this long if the peer was too busy to hear a push. At once would only make it busier.
+pub const MAIL_MISSED_PUSH_DELAY: Duration = Duration::from_secs(10);
 /// The least time between visits. After a failure it doubles, up to [`MAIL_POLL`].
 pub const MAIL_PAUSE: Duration = Duration::from_secs(1);
 /// The user's own work is left at the hubs after this long, so that a burst of it goes as one parcel.

@@ -119,7 +119,10 @@ async fn heed_alarms(endpoint: Endpoint, route: Arc<Route>) {
                 Alarms::decode(&alarm).is_some_and(|it| it.has_news(route.dossier, known))
             }
             Ok(_) => false,
-            Err(RecvError::Lagged(_)) => true,
+            Err(RecvError::Lagged(_)) => {
+                route.hasten(limits::MAIL_MISSED_PUSH_DELAY);
+                false
+            }
             Err(RecvError::Closed) => return,
         };
         if is_news && has_failed(&route) {
