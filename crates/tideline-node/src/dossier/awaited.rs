@@ -109,6 +109,8 @@ impl OpenDossier {
 
     /// Records what the session with `peer` has failed to bring. It is about to end.
     pub(crate) fn note_awaited(&mut self, peer: Key) {
+        // A short session may end before any review has seen it in sync.
+        self.review_gaps();
         let mut shown = std::mem::take(&mut self.awaited.broken_off);
         self.revise_shown(&mut shown, peer);
         shown.retain(|it| self.is_awaited(it));
