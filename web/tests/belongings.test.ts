@@ -45,12 +45,20 @@ test("a pasted reference brings its footnote to its place among the others, once
   await expect.poll(() => office.text(ann, "Letter")).toBe(text);
 });
 
-test("a pasted picture is copied into another dossier", async ({ office }) => {
+test("a pasted picture is copied into another dossier, at its size", async ({ office }) => {
   const [ann] = await office.found("The roof");
   const page = await office.open(ann);
   const bytes = [...(await page.screenshot({ clip: { x: 0, y: 0, width: 40, height: 40 } }))];
   await transfer(page, "paste", { file: { name: "roof.png", type: "image/png", bytes } });
   await expect(sheet(page).locator("img[src^=blob]")).toHaveCount(1);
+  const [{ id }] = (await office.ask(ann, "exhibits")).exhibits;
+  const formats = toFormats(textOf("Small"), [
+    { attribute: "paragraph", from: 0, to: 1, value: `picture ${id} 20` },
+  ]);
+  await office.ask(ann, "filing", { make: { name: "Survey", text: "Small\n", formats } });
+  await visit(page, "Survey");
+  await expect(sheet(page)).toContainText("Small");
+  await sheet(page).focus();
   await strike(page, "Control+a", "Control+c");
 
   office.dossier = (await ann.ask("dossiers", { name: "Another" })).dossier;
@@ -61,4 +69,7 @@ test("a pasted picture is copied into another dossier", async ({ office }) => {
   await sheet(page).press("Control+v");
   await expect(sheet(page).locator("img[src^=blob]")).toHaveCount(1);
   expect((await office.ask(ann, "exhibits")).exhibits).toMatchObject([{ name: "roof.png" }]);
+  await expect
+    .poll(async () => (await office.ask(ann, `history/${op}/1000000000`)).formats.values.join())
+    .toMatch(/picture \w+ 20/);
 });

@@ -8,7 +8,6 @@ import { toHtml } from "../export/html";
 import { type Paragraph, paragraphsOf, picturesIn } from "../export/paragraphs";
 import { ATTRIBUTES, type RichText, shiftSpans } from "../format/formatting";
 import { styledLines } from "../format/numbering";
-import { spellStyle } from "../format/styles";
 import { fromHtml } from "../import/html";
 import type { Dossier } from "../peer/dossier";
 import { noteStarts } from "./footnotes";
@@ -112,11 +111,10 @@ export async function bringPictures(
       .catch(console.warn);
     const { state } = view;
     if (!exhibit || !view.dom.isConnected || state.readOnly) continue;
-    const lines = styledLines(state.doc, formattingOf(state)).filter(
-      ([, it]) => spellStyle(it) === `picture ${id}`,
-    );
-    const spans = lines.map(([line]) =>
-      styleSpan(state.doc.line(line).from, { kind: "picture", exhibit }),
+    const spans = styledLines(state.doc, formattingOf(state)).flatMap(([line, style]) =>
+      style.kind === "picture" && style.exhibit === id
+        ? styleSpan(state.doc.line(line).from, { ...style, exhibit })
+        : [],
     );
     view.dispatch({ effects: wantFormats.of(spans) });
     left.delete(id);
