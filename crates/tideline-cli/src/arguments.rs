@@ -647,18 +647,21 @@ pub struct Signing {
     /// With --since, undo this grant or removal, whose order is in doubt
     #[arg(long, value_name = "OP")]
     pub drop_act: Vec<String>,
+    /// Let this removed key back in, though it was replaced or was known by another name
+    #[arg(long, value_name = "KEY")]
+    pub readmit: Vec<String>,
 }
 
 impl Signing {
     /// The same, as the end of a path.
     pub fn query(&self) -> String {
         let Self { despite_damage, despite_restore, .. } = self;
-        let [show_to, keep, keep_acts, drop_acts] =
-            [&self.show_to, &self.keep, &self.keep_act, &self.drop_act]
+        let [show_to, keep, keep_acts, drop_acts, readmit] =
+            [&self.show_to, &self.keep, &self.keep_act, &self.drop_act, &self.readmit]
                 .map(|it| crate::client::segment(&it.join(",")));
         format!(
             "?despite_damage={despite_damage}&despite_restore={despite_restore}&show_to={show_to}&keep={keep}\
-             &keep_acts={keep_acts}&drop_acts={drop_acts}"
+             &keep_acts={keep_acts}&drop_acts={drop_acts}&readmit={readmit}"
         )
     }
 }

@@ -35,7 +35,7 @@ export function refresh(dossier: string): Promise<unknown> {
   return post("dossiers/{dossier}/refresh", undefined, { dossier });
 }
 
-type Risks = { show_to?: string; despite_restore?: boolean };
+type Risks = { show_to?: string; readmit?: string; despite_restore?: boolean };
 
 /** Signs the very operations of the preview with this outline, and tells what happened meanwhile. */
 async function sign(dossier: Dossier, act: Intention, shown: string, risks?: Risks) {
@@ -64,7 +64,7 @@ export function Act(props: ActProps) {
   const [attempts, setAttempts] = useState(0);
   const [voice, drops] = [new Voice(dossier), useDrops()];
   const act = props.act && drops.named(props.act);
-  const [shownTo, kept] = [useTicked(), useTicked()];
+  const [shownTo, kept, readmitted] = [useTicked(), useTicked(), useTicked()];
   const [sides, [isDoubtAccepted, setDoubtAccepted]] = [useSides(), useState(false)];
   const chosen = JSON.stringify([act, kept.keys, sides.chosen]);
   const is = (kind: "grant" | "propose") => typeof act === "object" && kind in act;
@@ -84,7 +84,8 @@ export function Act(props: ActProps) {
     foreseen?.droppable.some(({ must_name }) => must_name) ||
     foreseen?.unordered?.some(({ is_named }) => !is_named) ||
     (!!foreseen?.vote_doubt && !isDoubtAccepted) ||
-    foreseen?.shown_to.some(({ key }) => !shownTo.keys.includes(key));
+    foreseen?.shown_to.some(({ key }) => !shownTo.keys.includes(key)) ||
+    foreseen?.readmitted.some(({ key }) => !readmitted.keys.includes(key));
   const toCheck = foreseen?.subjects.filter((subject) => needsChecking(subject, foreseen)) ?? [];
   return (
     <Form
@@ -94,6 +95,7 @@ export function Act(props: ActProps) {
       submit={() =>
         sign(dossier, act!, foreseen!.outline, {
           show_to: shownTo.list,
+          readmit: readmitted.list,
           despite_restore: isDoubtAccepted || undefined,
         })
           .then(signed)
@@ -123,6 +125,7 @@ export function Act(props: ActProps) {
       )}
       <UnorderedActs acts={foreseen?.unordered ?? []} sides={sides} />
       <Ticks people={foreseen?.shown_to ?? []} ticked={shownTo} verb="Show the text to" />
+      <Ticks people={foreseen?.readmitted ?? []} ticked={readmitted} verb="Let this key back in:" />
       <Ticks people={foreseen?.freed ?? []} ticked={kept} verb="Keep" />
       {toCheck.map((subject) => (
         <Identity {...subject} />

@@ -42,9 +42,9 @@ export function RoleChoice({ role, choose }: { role: Role; choose(role: Role): v
   );
 }
 
-export function Invite({ dossier, person }: Within & { person?: Person }) {
+export function Invite({ dossier }: Within) {
   const [role, setRole] = useState<Role>("editor");
-  const [typed, setTyped] = useState({ name: person?.name ?? "", key: person?.key ?? "" });
+  const [typed, setTyped] = useState({ name: "", key: "" });
   const [who, name] = [typed.key.trim().toLowerCase(), typed.name.trim()];
   const check = useIdentityCheck(dossier, who, name);
   const field = (which: keyof typeof typed) => ({
@@ -62,7 +62,14 @@ export function Invite({ dossier, person }: Within & { person?: Person }) {
         "They are already a member",
         <ChangeRole dossier={dossier} person={member.person} role={role} />,
       );
-    await dossier.post("grant", { who, role, name });
+    const act = { grant: { who, role, name } };
+    const { cautions, people, outline } = await dossier.post("preview", act);
+    if (cautions.length || people.some(({ before }) => before))
+      return openDialog(
+        "Check this key first",
+        <InviteAgain dossier={dossier} person={{ key: who, name }} name={name} role={role} />,
+      );
+    await dossier.post("sign", { act, shown: outline });
     showInvitation(dossier, { key: who, name });
   }
   return (
@@ -87,6 +94,22 @@ export function Invite({ dossier, person }: Within & { person?: Person }) {
   );
 }
 
+/** For a key that the dossier has known. It gets a `name` only if one was typed for it. */
+export function InviteAgain(props: Within & { person: Person; role: Role; name?: string }) {
+  const { dossier, person, name } = props;
+  const [role, setRole] = useState(props.role);
+  return (
+    <Act
+      dossier={dossier}
+      act={{ grant: { who: person.key, role, name } }}
+      action="Let them in"
+      signed={() => showInvitation(dossier, person)}
+    >
+      <RoleChoice role={role} choose={setRole} />
+    </Act>
+  );
+}
+
 export function showInvitation(dossier: Dossier, person: Person) {
   openDialog(`Send this to ${nameOf(person)}`, <Invitation dossier={dossier} />);
 }
@@ -108,11 +131,19 @@ function Invitation({ dossier }: Within) {
   );
 }
 
+/** The role that someone has or last had, or else the one that gives least away. */
+export function lastRole(dossier: Dossier, { key }: Person): Role {
+  const profile = dossier.people.value.people.find(({ person }) => person.key === key);
+  return (
+    ROLES.find(([role]) => role === profile?.standing)?.[0] ?? profile?.former_role ?? "reader"
+  );
+}
+
 /** Settles a grant or removal of which only word has come. */
 export function giveRoleAfresh(dossier: Dossier, person: Person) {
   openDialog(
     `Give ${nameOf(person)} a role afresh`,
-    <ChangeRole dossier={dossier} person={person} role="editor" />,
+    <ChangeRole dossier={dossier} person={person} role={lastRole(dossier, person)} />,
   );
 }
 

@@ -10,7 +10,7 @@ import type { Profile, Role } from "../peer/types";
 import { isOut, UNLESS_IT_LAPSES } from "../trustees/sentences";
 import { contains, nameOf, STANDINGS } from "../words";
 import { Attention } from "./Attention";
-import { ChangeRole, Invite, showInvitation } from "./Invite";
+import { ChangeRole, Invite, InviteAgain, lastRole, showInvitation } from "./Invite";
 import { JoinRequests, SendLink } from "./Links";
 import { Rename } from "./Naming";
 import { PermissionHistory } from "./PermissionHistory";
@@ -138,7 +138,14 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
             governs &&
               !isMember && [
                 "Invite again…",
-                dialog("Invite a colleague", <Invite dossier={dossier} person={person} />),
+                dialog(
+                  `Invite ${name} again`,
+                  <InviteAgain
+                    dossier={dossier}
+                    person={person}
+                    role={lastRole(dossier, person)}
+                  />,
+                ),
               ],
             governs && [
               "Replace a lost key…",

@@ -234,8 +234,9 @@ pub fn command_for(dossier: &str, act: &Intention) -> String {
 }
 
 /// Whether a grant only brings in a new reader or editor, whom nobody could mistake for another.
-fn is_plain_invitation(Consequences { subjects, at_once, .. }: &Consequences) -> bool {
+fn is_plain_invitation(Consequences { subjects, at_once, cautions, .. }: &Consequences) -> bool {
     let admin = Some(Standing::Member(api::Role::Admin));
-    subjects.iter().all(|subject| subject.person.warning.is_none())
+    cautions.is_empty()
+        && subjects.iter().all(|subject| subject.person.warning.is_none())
         && at_once.people.iter().all(|change| change.before.is_none() && change.after != admin)
 }

@@ -15,7 +15,15 @@ pub const MAY_LAPSE: &str = "They cannot undo that. But until the trustees confi
 /// What is true now, what saying yes will do, whose step is next, and what follows from that step.
 pub fn describe(consequences: &Consequences) -> Vec<String> {
     let Consequences {
-        subjects, after_votes, missing_steps, cautions, notes, shown_to, freed, ..
+        subjects,
+        after_votes,
+        missing_steps,
+        cautions,
+        notes,
+        shown_to,
+        freed,
+        readmitted,
+        ..
     } = consequences;
     let mut lines = Vec::from_iter(subjects.iter().flat_map(identify));
     for (heading, sentences) in [
@@ -31,7 +39,11 @@ pub fn describe(consequences: &Consequences) -> Vec<String> {
     }
     let cautions = notes.iter().chain(cautions).chain(&consequences.vote_doubt);
     lines.extend(cautions.map(|caution| format!("Beware: {caution}")));
-    let options = [("To agree to that", "show-to", shown_to), ("To keep one", "keep", freed)];
+    let options = [
+        ("To agree to that", "show-to", shown_to),
+        ("To keep one", "keep", freed),
+        ("To let that key back in", "readmit", readmitted),
+    ];
     for (purpose, option, people) in options.into_iter().filter(|it| !it.2.is_empty()) {
         let options = Vec::from_iter(people.iter().map(|it| format!("--{option} {:.16}", it.key)));
         lines.push(format!("{purpose}, the command needs: {}", options.join(" ")));

@@ -136,6 +136,15 @@ impl Inheritance {
         before != outline(self)
     }
 
+    /// Whether `who` was removed from the latest of the earlier dossiers that had them.
+    pub fn has_removed(&self, who: Key) -> bool {
+        let latest = self.known.iter().find(|it| it.ledger.names(who));
+        latest.is_some_and(|Transcript { ledger, roster, .. }| {
+            roster.role(who).is_none()
+                && ledger.revocations_of(who).iter().any(|&it| roster.stands(it))
+        })
+    }
+
     /// The latest of the earlier dossiers that the user holds.
     pub fn source(&self) -> Option<Source> {
         let Held { transcripts, is_mover_trusted, .. } = &*self.held;

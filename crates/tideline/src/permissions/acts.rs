@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Dossier, Key, Signer,
+    Dossier, Inheritance, Key, Signer,
     graph::{Cut, Name},
 };
 use tideline_node::Barred;
@@ -16,6 +16,7 @@ use super::{
     outline::Outline,
     own_bars,
     plan::Plan,
+    readmission::Readmission,
     risks::Risks,
     showing,
     unordered::UnorderedAct,
@@ -65,7 +66,7 @@ pub struct Acted {
     /// What it changed, in sentences, if its subject signed more after the preview.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub meanwhile: Vec<String>,
-    /// If it is a removal that was not previewed, what the signer should still see to, in sentences.
+    /// If it was not previewed, what the signer should still see to, in sentences.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cautions: Vec<String>,
 }
@@ -226,10 +227,11 @@ impl Service {
     ) -> Result<Consequences, Problem> {
         self.load_named(dossier, &intention).await?;
         let unheard = self.make_round(dossier, &intention).await?;
-        let copies = |desk: &mut Desk| {
+        let asked = intention.clone();
+        let copies = move |desk: &mut Desk| {
             let report = desk.open.report();
             let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
-            Ok((Basis::of(desk)?, whole_copy, report))
+            Ok((Basis::of(desk, &asked)?, whole_copy, report))
         };
         let ((basis, whole_copy, report), peer) =
             (self.with(dossier, copies).await?, self.peer.clone());
@@ -284,12 +286,17 @@ impl Service {
         }
         let peer = self.peer.clone();
         let carry_out = move |desk: &mut Desk| {
-            let basis = Basis::of(desk)?;
+            let basis = Basis::of(desk, &intention)?;
             let plan = match &outline {
-                Some(outline) => outline.plan(&intention, &basis.copy, peer.signer())?,
+                Some(outline) => {
+                    let mut plan = outline.plan(&intention, &basis.copy, peer.signer())?;
+                    plan.note_readmissions(&intention, basis.inheritance.as_ref())?;
+                    plan
+                }
                 None => checked_unshown(basis.plan(&intention, &risks, peer.signer())?)?,
             };
             risks.check(&plan, &desk.open.report(), &basis.awaited)?;
+            plan.require_readmissions_named(&Risks::named(&risks.readmit, &basis.copy.now())?)?;
             let shown_to = Risks::named(&risks.show_to, &basis.copy.now())?;
             showing::require_named(&plan, &shown_to)?;
             if plan.repeated_vote.is_some() {
@@ -300,6 +307,8 @@ impl Service {
                 _ = showing::record(desk, &plan, &shown_to);
             }
             let view = desk.dossier().now();
+            let cautions = plan.readmissions.iter().map(Readmission::caution);
+            let cautions = cautions.chain(own_bars::caution(&plan)).filter(|_| outline.is_none());
             let acted = Acted {
                 signed: desk.signed(plan.principal()),
                 removal: plan.removed.and_then(|who| finality::removal(&view, who)),
@@ -307,7 +316,7 @@ impl Service {
                 others: plan.others_affected(),
                 missing_steps: plan.missing_steps(),
                 meanwhile: Vec::new(),
-                cautions: Vec::from_iter(own_bars::caution(&plan).filter(|_| outline.is_none())),
+                cautions: cautions.collect(),
             };
             let departure = plan.departure();
             Ok((acted, departure, outline.map(|outline| (outline, basis.copy))))
@@ -363,14 +372,18 @@ struct Basis {
     barred: Barred,
     /// What colleagues have shown, and have yet to send.
     awaited: Vec<(Key, Name)>,
+    inheritance: Option<Inheritance>,
 }
 
 impl Basis {
-    fn of(desk: &Desk) -> Result<Self, Problem> {
+    fn of(desk: &mut Desk, intention: &Intention) -> Result<Self, Problem> {
         desk.require_complete()?;
         let holdings = desk.open.holdings().map(|(peer, held)| (peer, held.clone())).collect();
+        // A removal must not wait for an earlier dossier to load.
+        let gives_a_seat = matches!(intention, Intention::Grant(_) | Intention::ReplaceKey(_));
+        let inheritance = gives_a_seat.then(|| desk.open.inheritance().cloned()).flatten();
         let (barred, awaited) = (desk.open.barred(), desk.open.awaited_work());
-        Ok(Self { copy: desk.dossier().clone(), holdings, barred, awaited })
+        Ok(Self { copy: desk.dossier().clone(), holdings, barred, awaited, inheritance })
     }
 
     fn plan<'a>(
@@ -387,6 +400,7 @@ impl Basis {
         }
         plan.note_replaced_bar(&self.barred);
         plan.remove_the_freed(&self.barred, &Risks::named(&risks.keep, &self.copy.now())?)?;
+        plan.note_readmissions(intention, self.inheritance.as_ref())?;
         Ok(plan)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tideline_core::{Key, rule::Roster};
 
-use super::{charters::motions_in_words, finality, plan::Plan};
+use super::{charters::motions_in_words, finality, plan::Plan, readmission::Readmission};
 use crate::{Person, list};
 
 /// The risks of a plan. `outcome` is the roster once every vote that it asks for has been cast.
@@ -18,7 +18,9 @@ pub(crate) fn cautions(plan: &Plan, outcome: &Roster) -> Vec<String> {
         super::waivers::caution(plan),
         super::own_bars::caution(plan),
     ];
-    cautions.into_iter().flatten().chain(super::appointees::cautions(plan)).collect()
+    let readmissions = plan.readmissions.iter().map(Readmission::caution);
+    let cautions = readmissions.chain(cautions.into_iter().flatten());
+    cautions.chain(super::appointees::cautions(plan)).collect()
 }
 
 /// The risks that come with any act of its kind.

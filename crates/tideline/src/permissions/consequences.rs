@@ -50,6 +50,8 @@ pub struct Consequences {
     pub acts: Fates,
     /// The removed trustees to whom it would show the text. It is signed only if `show_to` names each.
     pub shown_to: Vec<Person>,
+    /// The removed keys that it would let back in only if `readmit` names each.
+    pub readmitted: Vec<Person>,
     /// The members whose bars it would end. It removes each whom `keep` does not name.
     pub freed: Vec<Person>,
     /// The acts that may lie on either side of its moment. It is signed only once each is named.
@@ -175,6 +177,7 @@ impl Consequences {
             subjects: identities(plan),
             revoked: revoked.filter(|&who| who != me).map(|who| last_seen(&view, who)).collect(),
             shown_to: people(plan, plan.shown_to()),
+            readmitted: people(plan, plan.doubtful_readmissions().map(|it| it.who)),
             freed: people(plan, plan.freed.iter().copied()),
             unordered: plan.unordered.clone(),
             vote_doubt: None,

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Dossier, Key, OpId, Setting, rule::Standing};
+use tideline_core::{self as core, Dossier, Inheritance, Key, OpId, Setting, rule::Standing};
 use tideline_node::{Checked, HUBS, Hub, Invitation};
 use utoipa::ToSchema;
 
 use super::{
     acts::{Acted, Agreement},
     intention::{Grant, Intention},
+    readmission::Readmission,
     risks::Risks,
 };
 use crate::{Kind, Problem, Role, Service, fingerprint::fingerprint, list, lookup, service::Desk};
@@ -108,7 +109,8 @@ pub async fn requests(service: &Service, dossier: &str) -> Result<JoinRequests, 
     let Checked { has_failed, unheard } = service.check_invitations(id).await?;
     let (copy, invitations) = (service.copy(dossier).await?, service.peer.invitations(id).await?);
     let standing = |key| copy.permissions().roster.standing(key);
-    let waiting = waiting(&invitations, standing);
+    let (waiting, inheritance) = (waiting(&invitations, standing), service.inheritance(id).await?);
+    let describe = |(it, key)| JoinRequest::of(it, key, &copy, inheritance.as_ref());
     let unanswered =
         invitations.iter().filter(|it| it.requests.is_empty() && it.approved.is_none());
     // A link that junk has crowded may have no request on which to say so.
@@ -124,7 +126,7 @@ pub async fn requests(service: &Service, dossier: &str) -> Result<JoinRequests, 
     };
     let outdated = service.outdated_links(&copy, &invitations).await?;
     Ok(JoinRequests {
-        requests: waiting.map(|(it, key)| JoinRequest::of(it, key, standing(key))).collect(),
+        requests: waiting.map(describe).collect(),
         unanswered: unanswered.map(|invitation| invitation.name.clone()).collect(),
         caveat: hidden.chain(unreached).chain(outdated).reduce(|all, one| format!("{all} {one}")),
     })
@@ -178,9 +180,20 @@ async fn sign_approval(
     let standing = |key| copy.permissions().roster.standing(key);
     let theirs = waiting(&invitations, standing).filter(|&(_, key)| key == who);
     let theirs = Vec::from_iter(theirs.map(|(invitation, _)| invitation));
+    let inheritance = service.inheritance(id).await?;
     let invitation = match (theirs.as_slice(), shown) {
         ([], _) => return Err(not_waiting()),
-        ([only], None) => only,
+        ([only], None) => {
+            let is_expected = copy.now().person_name(who) == Some(&only.name);
+            let readmission = Readmission::of(&copy, inheritance.as_ref(), who, Some(&only.name));
+            if let Some(it) = readmission.filter(|it| it.must_be_named() || !is_expected) {
+                let cause = format!("nothing was signed. {}", it.caution().trim_end_matches('.'));
+                let hint = "to let it back in, run `tideline approve` without --json, or give the \
+                            request as `shown`";
+                return Err(Kind::Conflict.because(cause, hint));
+            }
+            only
+        }
         (_, None) => {
             let cause = "that key has asked with several links, which may offer different roles";
             let hint = "run `tideline approve` at a terminal, without --yes, to choose among them";
@@ -188,7 +201,7 @@ async fn sign_approval(
         }
         (all, Some(shown)) => all
             .iter()
-            .find(|it| JoinRequest::of(it, who, standing(who)) == shown)
+            .find(|it| JoinRequest::of(it, who, &copy, inheritance.as_ref()) == shown)
             .ok_or_else(|| {
                 let cause = "that request is no longer as you were shown it";
                 Kind::Conflict.because(cause, "nothing was signed; ask again to see anew")
@@ -200,7 +213,8 @@ async fn sign_approval(
     let on_link = invitation.hubs.clone();
     service.with(dossier, move |desk| record_hubs_on_link(desk, who, &on_link)).await?;
     let grant = Grant::new(who.to_string(), invitation.role.into(), Some(invitation.name.clone()));
-    service.act(dossier, Intention::Grant(grant), Agreement::default(), Risks::default()).await
+    let risks = Risks { readmit: who.to_string(), ..Risks::default() };
+    service.act(dossier, Intention::Grant(grant), Agreement::default(), risks).await
 }
 
 /// Tells every member where a link differs from the list of hubs. They would otherwise take the grant
@@ -220,14 +234,19 @@ fn record_hubs_on_link(desk: &mut Desk, who: Key, on_link: &[Hub]) -> Result<(),
 }
 
 impl JoinRequest {
-    fn of(invitation: &Invitation, key: Key, standing: Option<Standing>) -> Self {
-        let caution = match standing {
-            Some(Standing::Removed(_)) => Some("This key was removed from the dossier."),
+    fn of(
+        invitation: &Invitation,
+        key: Key,
+        dossier: &Dossier,
+        inheritance: Option<&Inheritance>,
+    ) -> Self {
+        let readmission = Readmission::of(dossier, inheritance, key, Some(&invitation.name));
+        let crowding = match invitation.requests.len() {
             _ if invitation.is_crowded() => Some(
                 "So many keys have asked with this link that the right one may be left out. It has \
                  been stolen, so make a new one.",
             ),
-            _ if invitation.requests.len() > 1 => {
+            2.. => {
                 Some("Several keys have asked with this link, so it has been passed on or stolen.")
             }
             _ => None,
@@ -237,7 +256,7 @@ impl JoinRequest {
             words: fingerprint(key),
             name: invitation.name.clone(),
             role: invitation.role.into(),
-            caution: caution.map(String::from),
+            caution: readmission.map(|it| it.caution()).or(crowding.map(String::from)),
         }
     }
 }
@@ -256,6 +275,10 @@ fn waiting(
 }
 
 impl Service {
+    async fn inheritance(&self, dossier: OpId) -> Result<Option<Inheritance>, Problem> {
+        Ok(self.peer.with(dossier, |open| open.inheritance().cloned()).await?)
+    }
+
     /// The names on the links to a dossier that have yet to let anyone in.
     pub(crate) async fn invitees(&self, dossier: OpId) -> Result<Vec<String>, Problem> {
         let open =

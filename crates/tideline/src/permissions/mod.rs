@@ -27,6 +27,7 @@ pub(crate) mod own_bars;
 pub(crate) mod people;
 pub(crate) mod plan;
 pub(crate) mod quotas;
+pub(crate) mod readmission;
 pub(crate) mod remedies;
 pub(crate) mod replacement;
 pub(crate) mod risks;

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, Permissions, View};
 use utoipa::{IntoParams, ToSchema};
 
-use super::consequences::{self, LastSeen};
+use super::{
+    consequences::{self, LastSeen},
+    replacement::last_role,
+};
 use crate::{Person, Problem, Removal, Role, Service, Standing, Viewed, fingerprint::fingerprint};
 
 /// The access roster, by key. It is the same on every peer that holds the same operations and notices.
@@ -36,6 +39,9 @@ pub struct Profile {
     pub fingerprint: String,
     /// Their role, or their removal.
     pub standing: Standing,
+    /// If they are removed, the role that they last had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_role: Option<Role>,
     /// Whether their removal, though final, lapses if a senior removes its author before hearing of it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_lapse: bool,
@@ -109,6 +115,12 @@ fn profiles(view: &View, me: Key) -> People {
         person: Person::of(view, who),
         fingerprint: fingerprint(who),
         standing: Standing::of(view.permissions(), me, who).unwrap_or(standing.into()),
+        former_role: roster
+            .role(who)
+            .is_none()
+            .then(|| last_role(view, who))
+            .flatten()
+            .map(Role::from),
         may_lapse: may_lapse(who),
         is_trustee: roster.trustees().contains(&who),
         is_you: who == me,

@@ -15,6 +15,7 @@ use super::{
     finality::{self, Finality},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     next_step::NextStep,
+    readmission::Readmission,
     remedies::{Unnamed, plan_dropping_unnamed},
     replacement::{
         key_replaced_by, last_role, names_after_replacing, replacement_in, require_known_owner,
@@ -46,6 +47,8 @@ pub(crate) struct Plan<'a> {
     pub rewrites: bool,
     /// The members whose bars it ends, and whom it therefore removes unless they were kept by name.
     pub freed: Vec<Key>,
+    /// The keys that are out, and that it lets back in.
+    pub readmissions: Vec<Readmission>,
     /// Whether the key that it replaces is barred, and if so whether the new one will be.
     pub passes_on_bar: Option<bool>,
     /// Whether it replaces a key or reaches back to a moment, so that each act of that key is in question.
@@ -168,6 +171,7 @@ impl<'a> Plan<'a> {
             unordered: Vec::new(),
             rewrites: false,
             freed: Vec::new(),
+            readmissions: Vec::new(),
             passes_on_bar: None,
             suspects_theft: false,
             repeated_vote: None,

@@ -41,6 +41,9 @@ pub struct Risks {
     /// Those that came after it.
     #[param(required = false)]
     pub drop_acts: String,
+    /// The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them.
+    #[param(required = false)]
+    pub readmit: String,
 }
 
 impl Risks {
