@@ -17,10 +17,11 @@ export interface Route {
   remark?: string;
 }
 
-export const route = signal(read());
-addEventListener("hashchange", () => (route.value = read()));
+export const route = signal(presentRoute());
+addEventListener("hashchange", () => (route.value = presentRoute()));
 
-function read(): Route {
+/** `route` follows this a moment later. */
+export function presentRoute(): Route {
   const path = location.hash.startsWith("#/") ? location.hash.slice(2) : "";
   const [dossier, page, document, at, length, remark] = path
     .split("/")

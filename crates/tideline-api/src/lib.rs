@@ -69,6 +69,8 @@ pub use tideline::{
         Granted, IdentityCheck, Intention, Invite, Invited, JoinRequest, JoinRequests, LastSeen,
         Members, Naming, NextStep, People, Profile, Proposal, Propose, Prospect, Repair,
         ReplaceKey, Revoke, Risks, StepKind, Subject, Trustees, UnorderedAct, Vote, VoteOut, Work,
+        Means, Members, Naming, NextStep, Offer, People, Profile, Proposal, Propose, Prospect,
+        Repair, ReplaceKey, Revoke, Risks, StepKind, Subject, Trustees, Vote, VoteOut, Work,
         WritingAnyway,
     },
     reachability::{HubStatus, Isolation, IsolationCause},

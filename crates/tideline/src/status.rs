@@ -15,7 +15,7 @@ use crate::{
     content::{count_waiting, cut_short, dismissed::Dismissed, surveys::Surveys},
     exhibits,
     history::extract::is_extract,
-    permissions::{alerts::Alerts, dead_ends, quotas, waivers},
+    permissions::{alerts::Alerts, dead_ends, quotas, voice::Voice, waivers},
     reachability::Reachability,
     service::Desk,
     vouching::Listening,
@@ -193,6 +193,7 @@ pub async fn status(
     let describe = move || {
         let mut status = survey(&copy, &surveys, circumstances, detail, waiting);
         status.alerts.extend(moves.iter().flat_map(|it| it.list(&copy)));
+        Voice { view: &copy.now(), me }.deal(&mut status.alerts);
         status.may_have_more_alerts = crate::permissions::alerts::fills_a_share(&status.alerts);
         status
     };

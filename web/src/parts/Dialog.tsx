@@ -1,11 +1,24 @@
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { presentRoute } from "../route";
 
-const current = signal<{ title: string; content: ComponentChildren } | null>(null);
+interface Shown {
+  title: string;
+  content: ComponentChildren;
+  /** The dossier that was on screen when it opened. */
+  dossier?: string;
+}
+
+const current = signal<Shown | null>(null);
+
+// A dialog acts on the dossier that it was opened in, so it must not outlast that on screen.
+addEventListener("hashchange", () => {
+  if (current.value && current.value.dossier !== presentRoute().dossier) closeDialog();
+});
 
 export function openDialog(title: string, content: ComponentChildren) {
-  current.value = { title, content };
+  current.value = { title, content, dossier: presentRoute().dossier };
 }
 
 /** The focus is given back at once, so the caller may go on to move it or the cursor. */

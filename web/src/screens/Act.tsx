@@ -103,6 +103,7 @@ export function Act(props: ActProps) {
       }
       cancel={closeDialog}
     >
+      <p class="soft">In “<bdi>{dossier.status.value?.name}</bdi>”</p>
       {children}
       {act && (
         <Gist

@@ -39,7 +39,7 @@ export function Attention({ dossier, alert }: Within & { alert: Alert }) {
   if (hasBanner(alert)) return null;
   const charter = alert.step?.charter;
   return (
-    <Card {...situationOf(dossier, alert)}>
+    <Card {...situationOf(dossier, alert.card, alert.person)}>
       {alert.concern === "contestable" && <p>{withoutKeys(alert.hint)}</p>}
       {charter && <Terms voice={new Voice(dossier)} charter={charter} />}
     </Card>

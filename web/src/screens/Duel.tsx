@@ -1,4 +1,4 @@
-// Two people who removed each other, face to face, and why it came out as it did.
+// Two people who removed or demoted each other, face to face, and why it came out as it did.
 
 import { Avatar, Name } from "../parts/Name";
 import type { Deed } from "../peer/types";
@@ -14,7 +14,7 @@ export function Duel({ removals }: { removals: [Deed, Deed] }) {
       </div>
       <Side own={second} rival={first} />
       <figcaption>
-        <strong>A duel.</strong> They removed each other, and neither removal had seen the other.{" "}
+        <strong>A duel.</strong> {verbOf(first) === verbOf(second) ? `They ${verbOf(first)} each other` : "One removed the other, who had demoted them"}, and neither had heard of the other’s act.{" "}
         <Verdict first={first} second={second} /> Every computer decides it the same way, whichever
         it heard of first.
       </figcaption>
@@ -35,7 +35,7 @@ function Blow({ removal, direction }: { removal: Deed; direction: "onward" | "ba
   return (
     <p class={`blow ${direction} ${removal.stands ? "" : "fallen"}`}>
       <span class="act">
-        removed <Name person={removal.who!} />
+        {verbOf(removal)} <Name person={removal.who!} />
       </span>{" "}
       · {removal.stands ? "stands" : "does not stand"}
     </p>
@@ -44,12 +44,22 @@ function Blow({ removal, direction }: { removal: Deed; direction: "onward" | "ba
 
 /** If only one of the two stands, it is the first. */
 function Verdict({ first, second }: { first: Deed; second: Deed }) {
-  if (second.stands) return <>Both stand, so both were removed.</>;
+  if (second.stands) return <>Both stand, so both lost their role.</>;
   if (!first.stands) return <>Neither stands.</>;
-  const winner = <Name person={first.author} />;
-  return first.is_carried ? (
-    <>The trustees backed {winner}, and they have the last word.</>
-  ) : (
-    <>{winner}’s side is the more senior, and so it wins.</>
+  const [winner, overruling] = [<Name person={first.author} />, second.overruled_by];
+  if (overruling === "trustees")
+    return <>The trustees backed {winner}, and they have the last word.</>;
+  if (!overruling) return <>Only the act of {winner} stands.</>;
+  if (overruling.senior.key === first.author.key)
+    return <>{winner}’s side is the more senior, and so it wins.</>;
+  return (
+    <>
+      {winner} wins because <Name person={overruling.senior} />, who is senior to{" "}
+      <Name person={second.author} />, took that side.
+    </>
   );
+}
+
+function verbOf({ demotes_to }: Deed): string {
+  return demotes_to ? "demoted" : "removed";
 }

@@ -71,13 +71,19 @@ export function RemoveEverywhere({ dossier, person }: Within & { person: Person 
     for (const { dossier: summary, consequences } of possible) {
       const consent = { act, shown: consequences!.outline };
       await post("dossiers/{dossier}/sign", consent, { dossier: summary.id }).then(
-        ({ meanwhile }) => {
-          done.push(`“${summary.name}”`);
+        ({ meanwhile, removal }) => {
+          if (removal === "final") done.push(`“${summary.name}”`);
+          else
+            news.push(
+              `In “${summary.name}” the removal is not final. ${whatIsLeft(voice, act, consequences!)}`,
+            );
           if (meanwhile) news.push(`In “${summary.name}”:`, ...meanwhile);
         },
         ({ message }) => failures.push(`They are still in “${summary.name}”. ${message}`),
       );
     }
+    for (const { dossier, problem } of value?.dossiers ?? [])
+      if (problem) news.push(`They may still be in “${dossier.name}”: ${problem.cause}.`);
     if (done.length) news.unshift(`${nameOf(person)} is out of ${listOf(done)}.`);
     if (news.length) dossier.notices.message.value = withoutKeys(news.join(" "));
     if (!failures.length) return closeDialog();

@@ -132,7 +132,7 @@ function Documents({ dossier }: Within) {
 function Pages({ dossier }: Within) {
   const status = dossier.status.value;
   const alerts = status?.alerts.filter(
-    (it) => !hasBanner(it) && (dossier.isAdmin.value || it.remedy),
+    (it) => !hasBanner(it) && (dossier.isAdmin.value || it.card.offers.length),
   );
   const toReview = (alerts?.length ?? 0) + useWaitingCount(dossier);
   const peers = status?.peers.filter(({ state }) => state !== "removed") ?? [];

@@ -9,7 +9,7 @@ import { PeopleChoice } from "../parts/PeopleChoice";
 import type { Dossier } from "../peer/dossier";
 import type { Charter, Person } from "../peer/types";
 import { isOut, sentence, Voice } from "../trustees/sentences";
-import { proposed } from "./situations";
+import { situationOf } from "./situations";
 import { count, isKey, nameOf } from "../words";
 import { Act } from "./Act";
 import { Terms } from "./Consequences";
@@ -45,8 +45,8 @@ export function Trustees({ dossier }: Within) {
       {value.in_force.weakness && <p class="soft">{value.in_force.weakness}</p>}
       {value.proposals
         .filter(({ charter }) => !isAtTheTop(charter))
-        .map(({ charter, step, remedy }) => (
-          <Card key={charter.id} {...proposed(dossier, step, remedy)}>
+        .map(({ charter, card }) => (
+          <Card key={charter.id} {...situationOf(dossier, card, charter.author)}>
             <Terms voice={voice} charter={charter} />
           </Card>
         ))}

@@ -34,28 +34,28 @@ export function whatIsLeft(voice: Voice, act: Intention, foreseen: Consequences)
   const { step, people, after_votes } = foreseen;
   const unchanged = dropsInVain(foreseen) ? "; nobody is let in or locked out by this" : "";
   if (!step) return `Nobody else needs to do anything${unchanged}.`;
-  if (step.kind === "move") return sentence(voice.step(step));
+  if (step.kind === "move") return sentence(step.words);
   const unsettled = people.filter((it) => it.after === "contestable" && it.before !== "final");
   if (unsettled.length) {
     const who = isReplacement(act)
       ? "whoever has the old key"
       : voice.names(unsettled.map(({ person }) => person));
     if (reopened(foreseen).length)
-      return sentence(`${voice.step(step)}, and even then ${who} could get back in`);
+      return sentence(`${step.words}, and even then ${who} could get back in`);
     const threat = step.kind === "vote" ? " and remove you instead" : "";
     return sentence(
-      `To make the removal final, ${voice.step(step)}; until then, ${who} could get back in${threat}`,
+      `To make the removal final, ${step.words}; until then, ${who} could get back in${threat}`,
     );
   }
   if (step.kind === "sync" || step.kind === "confirm") {
     const until = isRepair(act) ? "; until then, the earlier change could still be undone" : "";
-    return sentence(voice.step(step) + until);
+    return sentence(step.words + until);
   }
   const later = after_votes ? changed(after_votes).slice(0, CHANGES_NAMED) : [];
   const outcome = later.length
     ? `, which then ${listOf(later.map((change) => effect(voice, change)))}`
     : unchanged || "; until then, the trustees stay as they are";
-  return sentence(voice.step(step) + outcome);
+  return sentence(step.words + outcome);
 }
 
 /** Whether a charter drops a decision that stands all the same, on an admin's own authority. */
@@ -124,7 +124,7 @@ function vote(voice: Voice, foreseen: Consequences): string[] {
   const hasVote = step?.voted.some((voter) => voice.isYou(voter));
   const own = hasVote ? "casts your vote" : "asks the trustees";
   const yours = isDeciding(foreseen) ? "casts the deciding vote" : own;
-  if (charter) return [`${yours} to ${voice.terms(charter)}`];
+  if (charter) return [`${yours} to ${charter.change}`];
   const [unsettled] = people.filter(({ before, after }) => before === after && isOut(after));
   return unsettled ? [`adds your backing to the removal of ${voice.name(unsettled.person)}`] : [];
 }

@@ -1,9 +1,7 @@
-// What is true of removals and trustees, and whose step is next, in words that need no glossary.
+// What is true of people and trustees, in words that need no glossary.
 
-import { withoutKeys } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
-import { unhandled } from "../peer/routes";
-import type { Charter, Person, Standing, NextStep } from "../peer/types";
+import type { Charter, Person, Standing } from "../peer/types";
 import { listOf, nameOf } from "../words";
 
 export const WHAT_A_CHARTER_IS =
@@ -48,30 +46,9 @@ export class Voice {
     return `${this.name(person)} ${this.isYou(person) ? "have" : "has"}`;
   }
 
-  /** What a charter would change, as in "make Dee a trustee in place of Cat". */
-  terms({ trustees, quorum, drops }: Pick<Charter, "trustees" | "quorum" | "drops">): string {
-    const lacking = (people: Person[], others: Person[]) =>
-      people.filter(({ key }) => others.every((other) => other.key !== key));
-    const [joining, leaving] = [lacking(trustees, this.sitting), lacking(this.sitting, trustees)];
-    const appoint = `make ${this.names(joining)} ${joining.length > 1 ? "trustees" : "a trustee"}`;
-    const changes = [
-      joining.length && leaving.length && `${appoint} in place of ${this.names(leaving)}`,
-      joining.length && appoint,
-      leaving.length && `take ${this.names(leaving)} off the list of trustees`,
-    ];
-    const isMajority = quorum === Math.floor(trustees.length / 2) + 1;
-    const change = changes.find(Boolean) || "keep the present trustees";
-    const isAsNow = isMajority && quorum === this.dossier.people.value.quorum;
-    const rule = isAsNow ? "" : `, with ${quorum} of ${trustees.length} needed to decide`;
-    const dropping = drops.length
-      ? `, and to drop their support for ${withoutKeys(listOf(drops))}`
-      : "";
-    return change + rule + dropping;
-  }
-
   /** Who has proposed which trustees, as a clause. */
   proposal(charter: Charter): string {
-    return `${this.has(charter.author)} proposed to ${this.terms(charter)}`;
+    return `${this.has(charter.author)} proposed to ${charter.change}`;
   }
 
   /** As in "the trustees are Ann, Ben and Cat, and any 2 of them decide". */
@@ -80,36 +57,6 @@ export class Voice {
     const everyone = trustees.length === 2 ? "both" : "all";
     const rule = quorum === trustees.length ? `${everyone} must agree` : `any ${quorum} can decide`;
     return `the trustees are ${this.names(trustees)}, and ${rule}`;
-  }
-
-  /** Enough of those who are awaited, as in "you or Cat". */
-  enough({ awaited, needed }: NextStep): string {
-    if (needed >= awaited.length) return this.names(awaited);
-    return needed === 1 ? this.names(awaited, "or") : `any ${needed} of ${this.names(awaited)}`;
-  }
-
-  /** Who must do what next, as a clause. */
-  step(step: NextStep): string {
-    const { kind, awaited, needed, voted, seniors } = step;
-    const enough = this.enough(step);
-    const others = voted.filter((voter) => !this.isYou(voter));
-    const haveVoted = others.length === 1 ? this.has(others[0]) : `${this.names(others)} have`;
-    const soFar = others.length ? `, as ${haveVoted}` : voted.length ? " too" : "";
-    switch (kind) {
-      case "vote":
-      case "repair":
-        if (seniors.length) return `${this.names(seniors, "or")} must confirm it`;
-        if (awaited.length < needed) return "too few trustees are left to finish the vote";
-        return `${enough} must vote${kind === "repair" ? " for a repair" : ""}${soFar}`;
-      case "sync":
-        return `${enough} must go online once more to receive the result of the vote`;
-      case "confirm":
-        return `${this.names(awaited, "or")} must confirm having seen the result of the vote`;
-      case "move":
-        return "an admin should move the work to a new dossier, as no vote can make it final here";
-      default:
-        return unhandled(kind);
-    }
   }
 
   /** The same, of the charter in force. */

@@ -123,8 +123,8 @@ impl Context {
                 Ok(mut revoked) => {
                     // A program has seen no preview.
                     revoked.cautions.extend(cautions.unwrap_or_default());
-                    self.console
-                        .say(outcome(&revoked).iter().map(|it| format!("{dossier}: {it}")))?;
+                    let lines = [outcome(&revoked), revoked.missing_steps.clone()].concat();
+                    self.console.say(lines.iter().map(|it| format!("{dossier}: {it}")))?;
                     done.insert(dossier.id, revoked);
                 }
                 Err(problem) => {

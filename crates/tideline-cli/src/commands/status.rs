@@ -1,7 +1,8 @@
 //! `tideline status`: what is saved, who holds it, and what needs attention.
 
 use tideline_api::{
-    Alert, Concern, HubStatus, Isolation, Partner, Review, Status, SyncState, Unfinished, count,
+    Alert, Concern, HubStatus, Isolation, Means, Offer, Partner, Review, Status, SyncState,
+    Unfinished, count,
 };
 
 use super::{Context, Outcome, acts::command_for, moving};
@@ -118,15 +119,29 @@ fn partner(Partner { person, state, relayed, lacks, expected, stuck, .. }: &Part
 }
 
 fn alerts(status: &Status) -> Vec<String> {
-    let lines = |Alert { concern, message, hint, remedy, .. }: &Alert| {
+    let lines = |Alert { concern, message, hint, remedy, card, .. }: &Alert| {
+        let dossier = format!("{:.12}", status.dossier);
         let step = remedy.as_ref().map(|act| {
             // Nobody should drop a decision at another's request merely by following the steps.
             let drops_at_request =
                 *concern == Concern::Proposal && !act.named_motions().0.is_empty();
             let label = if drops_at_request { "only if you agree" } else { "your step" };
-            format!("  {label}: {}", command_for(&format!("{:.12}", status.dossier), act))
+            format!("  {label}: {}", command_for(&dossier, act))
         });
-        [String::new(), format!("! {message}"), format!("  {hint}")].into_iter().chain(step)
+        let own = remedy.as_ref().map(|act| command_for(&dossier, act));
+        let other = |Offer { label, means, .. }: &Offer| {
+            let command = match means {
+                Means::Act(act) => command_for(&dossier, act),
+                Means::Move => format!("tideline move {dossier}"),
+                Means::ChooseRole => return None,
+            };
+            (Some(&command) != own.as_ref()).then(|| format!("  {label}: {command}"))
+        };
+        let others = Vec::from_iter(card.offers.iter().filter_map(other));
+        [String::new(), format!("! {message}"), format!("  {hint}")]
+            .into_iter()
+            .chain(step)
+            .chain(others)
     };
     let more = "There may be more like these, which are listed as these are settled.";
     let more = status.may_have_more_alerts.then(|| [String::new(), more.into()]);

@@ -17,7 +17,7 @@ fn a_late_replacement_undoes_neither_a_removal_nor_a_demotion_of_the_new_key() -
         ann.json(&blow.replace("KEY", &new.key))?;
         let before = ann.json("members d")?;
         for line in [replace.clone(), format!("--json {replace}")] {
-            let said = refusal(&ann, &line)?;
+            let said = format!("{:#}", ann.run(&line).expect_err("it was signed"));
             assert!(said.contains(&format!("has been {fate}")), "{said}");
         }
         assert_eq!(ann.json("members d")?, before);
@@ -36,7 +36,7 @@ fn a_replaced_or_renamed_key_comes_back_only_by_name() -> Result<()> {
     for (who, name, warning) in [(&rob, "", "stolen laptop"), (&ben, "--name Dora", "“Ben”")] {
         let grant = format!("grant d {} --role reader {name} --yes", who.key);
         for line in [grant.clone(), format!("--json {grant}")] {
-            let said = refusal(&ann, &line)?;
+            let said = format!("{:#}", ann.run(&line).expect_err("it was signed"));
             assert!(said.contains(warning) && said.contains("--readmit"), "{said}");
         }
         assert_eq!(standing(&ann, who)?, "final");

@@ -19,13 +19,13 @@ pub(super) fn unmended(names: &[String]) -> Problem {
 pub(crate) fn alert(dossier: &Dossier, peer: &Peer, me: Key) -> Option<Alert> {
     let all = peer.home().blobs(&dossier.id().0).has_damage().then(|| wanted(dossier, peer))?;
     let names = names_of_damaged(all, dossier, peer);
-    (!names.is_empty()).then(|| Alert {
-        concern: Concern::DamagedExhibit,
-        person: Person::of(&dossier.now(), me),
-        message: format!("On this laptop, {}.", describe(&names)),
-        hint: format!("Nothing else is lost: {HINT}."),
-        remedy: None,
-        step: None,
+    (!names.is_empty()).then(|| {
+        Alert::new(
+            Concern::DamagedExhibit,
+            Person::of(&dossier.now(), me),
+            format!("On this laptop, {}.", describe(&names)),
+            format!("Nothing else is lost: {HINT}."),
+        )
     })
 }
 

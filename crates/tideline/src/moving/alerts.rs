@@ -334,5 +334,5 @@ fn digest(alert: &Alert) -> [u8; 32] {
 }
 
 fn alert(concern: Concern, person: Person, message: String, hint: String) -> Alert {
-    Alert { concern, person, message, hint, remedy: None, step: None }
+    Alert::new(concern, person, message, hint)
 }

@@ -10,11 +10,13 @@ use tideline_core::{
 use utoipa::ToSchema;
 
 use super::{
+    cards::Card,
     charters::{any_of, latest_proposals, motion_in_words, motions_in_words},
     finality::{self, Finality},
     intention::Intention,
     next_step::NextStep,
     remedies::Remedies,
+    voice::Voice,
 };
 use crate::{Person, list};
 
@@ -36,6 +38,19 @@ pub struct Alert {
     pub remedy: Option<Intention>,
     /// Whose step is next, if it is about a removal that is not final or a charter that awaits votes.
     pub step: Option<NextStep>,
+    /// If it has no remedy yet because an earlier vote must be settled first, whom that vote is about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind: Option<Person>,
+    /// The same in plain words, with every step that this peer's own person can take.
+    pub card: Card,
+}
+
+impl Alert {
+    /// One with no step. It gets its card when a status lists it.
+    pub(crate) fn new(concern: Concern, person: Person, message: String, hint: String) -> Self {
+        let (remedy, step, behind, card) = Default::default();
+        Self { concern, person, message, hint, remedy, step, behind, card }
+    }
 }
 
 /// What an alert is about.
@@ -204,11 +219,12 @@ impl Alerts<'_> {
                 && alert.person.key.parse().is_ok_and(|who| self.remedies().has_confirmed(who))
         };
         let Some(first) = alerts.iter().position(is_answered) else { return };
-        let wait =
-            format!(" Your vote about {} is to be settled first.", alerts[first].person.plain());
+        let subject = alerts[first].person.clone();
+        let wait = format!(" Your vote about {} is to be settled first.", subject.plain());
         for alert in &mut alerts[first + 1..] {
             if alert.remedy.take_if(|it| self.remedies().only_writes_a_charter(it)).is_some() {
                 alert.hint += &wait;
+                alert.behind = Some(subject.clone());
             }
         }
     }
@@ -270,7 +286,7 @@ impl Alerts<'_> {
         let hint = finality.missing_steps(self.view, self.me).join(" ");
         Alert {
             remedy: self.next_step(finality),
-            step: NextStep::toward(self.view, finality),
+            step: NextStep::toward(self.voice(), finality),
             ..self.alert(Concern::Contestable, finality.who, message, hint)
         }
     }
@@ -325,7 +341,9 @@ impl Alerts<'_> {
         };
         let message =
             |it: &Person| format!("A {what} of {it} lapsed, because its author was removed.");
-        let hint = format!("If they should still {state}, an admin can adopt the {what}.");
+        let hint = format!(
+            "If they should still {state}, an admin can adopt the {what}. If not, an admin can let them stay."
+        );
         // The trustees would carry only the revocation of someone who is no admin, and not the grant.
         let can_adopt = meant.is_none() || self.view.require(self.me, Role::Admin).is_ok();
         // Two trustees would otherwise drop and adopt each other's removals by turns for ever.
@@ -356,6 +374,7 @@ impl Alerts<'_> {
             |it: &Person| format!("{it} has a former admin seat that can still remove people.");
         let seniors = finality::seniors_of(self.view, who);
         let hint = match seniors.as_slice() {
+            [] if finality::is_deadlocked(self.view) => finality::WAY_OUT.into(),
             [] => "Only the trustees can close it for good.".into(),
             _ => format!(
                 "The trustees can close it for good, and so can a more senior admin: {}.",
@@ -372,7 +391,10 @@ impl Alerts<'_> {
         let message = |it: &Person| {
             format!("Removed trustees could carry a motion about {it} with their votes.")
         };
-        let hint = "Their votes lapse once the other trustees have voted them out.";
+        let hint = match finality::is_deadlocked(self.view) {
+            true => finality::WAY_OUT,
+            false => "Their votes lapse once the other trustees have voted them out.",
+        };
         self.alert(Concern::VoteShort, who, message, hint)
     }
 
@@ -401,7 +423,7 @@ impl Alerts<'_> {
             format!("{} proposes to give the trustees' last word to {deciders}{drops}.", it.plain())
         };
         let hint = finality::progress(self.view, self.me, &proposal.ballot);
-        let step = Some(NextStep::of_proposal(self.view, proposal));
+        let step = Some(NextStep::of_proposal(self.voice(), proposal));
         Some(Alert {
             remedy,
             step,
@@ -443,6 +465,10 @@ impl Alerts<'_> {
         self.remedies().vote(motion)
     }
 
+    pub(crate) fn voice(&self) -> Voice<'_> {
+        Voice { view: self.view, me: self.me }
+    }
+
     pub(super) fn remedies(&self) -> Remedies<'_> {
         Remedies { view: self.view, me: self.me }
     }
@@ -455,26 +481,30 @@ impl Alerts<'_> {
         hint: impl Into<String>,
     ) -> Alert {
         let person = Person::of(self.view, who);
-        Alert {
-            concern,
-            message: message(&person),
-            person,
-            hint: hint.into(),
-            remedy: None,
-            step: None,
-        }
+        let message = message(&person);
+        Alert::new(concern, person, message, hint.into())
     }
 }
 
-/// The loser's half of a duel did not lapse: it lost.
+/// The revocations of `who` that fell with their authors, and that nobody has answered. The loser's
+/// half of a duel did not lapse: it lost. An admin answers one by giving `who` their role afresh.
 fn lapsed_revocations(view: &View, who: Key) -> impl Iterator<Item = Entry> {
     let graph = view.graph();
     let lost_a_duel = move |motion| {
         matches!(view.reason(graph.op_of(motion)),
             Reason::NotKept { revocation } if graph.author(revocation) == who)
     };
+    let (ledger, roster) = (view.ledger(), view.roster());
+    let is_answered = move |motion| {
+        ledger.seats_of(who).iter().any(|seat| {
+            Some(seat.role) == roster.role(who)
+                && roster.is_open(ledger, seat)
+                && ledger.in_past(motion, seat.grant)
+                && ![who, ledger.get(motion).author].contains(&ledger.get(seat.grant).author)
+        })
+    };
     let doubtful = view.doubtful_revocations(who).into_iter();
-    doubtful.filter(move |&motion| !view.roster().stands(motion) && !lost_a_duel(motion))
+    doubtful.filter(move |&it| !roster.stands(it) && !lost_a_duel(it) && !is_answered(it))
 }
 
 /// The subjects of the motions that trustees who are no longer members could complete, leaving out

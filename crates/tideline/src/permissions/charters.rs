@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Action, Dossier, Key, View, rule::Entry};
 use utoipa::ToSchema;
 
-use super::{finality, intention::Intention, next_step::NextStep, remedies::Remedies};
+use super::{
+    cards::Card, finality, intention::Intention, next_step::NextStep, remedies::Remedies,
+    voice::Voice,
+};
 use crate::{Person, Problem, Service, Viewed, list};
 
 /// A hostile admin can write any number of charters, each upholding any number of motions.
@@ -47,6 +50,8 @@ pub struct Charter {
     pub quorum: u32,
     /// Who has the last word under it, in words: "any 2 of Ann, Ben and Cat".
     pub deciders: String,
+    /// What it would change, as a clause for this peer's person: "make Dee a trustee in place of Cat".
+    pub change: String,
     /// The trustees of the charter that it follows whom it leaves out.
     pub leaves_out: Vec<Person>,
     /// The grants and revocations that it upholds, in words.
@@ -70,6 +75,8 @@ pub struct Proposal {
     pub step: NextStep,
     /// The request by which this person votes for it, if they can.
     pub remedy: Option<Intention>,
+    /// All that in plain words.
+    pub card: Card,
 }
 
 /// The charter in force.
@@ -90,21 +97,24 @@ pub async fn charters(service: &Service, dossier: &str) -> Result<Viewed<Charter
     let me = service.peer.key();
     let describe = move |dossier: &Dossier| {
         let view = dossier.now();
+        let voice = Voice { view: &view, me };
         let proposal = |it: tideline_core::Proposal| {
+            let remedy =
+                Remedies { view: &view, me }.vote(it.op).filter(|_| !it.ballot.voted.contains(&me));
+            let step = NextStep::of_proposal(voice, &it);
             Some(Proposal {
-                charter: Charter::of(&view, view.graph().entry_of(it.op)?),
+                charter: Charter::of(voice, view.graph().entry_of(it.op)?),
                 is_repair: it.is_repair,
                 progress: finality::progress(&view, me, &it.ballot),
-                step: NextStep::of_proposal(&view, &it),
-                remedy: Remedies { view: &view, me }
-                    .vote(it.op)
-                    .filter(|_| !it.ballot.voted.contains(&me)),
+                card: voice.proposed(&step, remedy.as_ref()),
+                step,
+                remedy,
             })
         };
         let waiting = latest_proposals(&view);
         let unlisted = waiting.len().saturating_sub(LISTED);
         let proposals = waiting.into_iter().take(LISTED).filter_map(proposal).collect();
-        Ok(Charters { in_force: Charter::of(&view, in_force(dossier)?), proposals, unlisted })
+        Ok(Charters { in_force: Charter::of(voice, in_force(dossier)?), proposals, unlisted })
     };
     service.view(dossier, describe).await
 }
@@ -128,8 +138,9 @@ fn in_force(dossier: &Dossier) -> Result<Entry, Problem> {
 
 impl Charter {
     /// Describes a charter, or the create.
-    pub(crate) fn of(view: &View, charter: Entry) -> Self {
-        let ledger = view.ledger();
+    pub(crate) fn of(voice: Voice, charter: Entry) -> Self {
+        let (view, ledger) = (voice.view, voice.view.ledger());
+        let drops = motions_in_words(view, &Vec::from_iter(ledger.drops(charter)));
         let (trustees, quorum) = (ledger.trustees_of(charter), ledger.quorum_of(charter));
         let earlier = ledger.follows(charter).map_or(&[][..], |it| ledger.trustees_of(it));
         let person = |&who: &Key| Person::of(view, who);
@@ -141,7 +152,8 @@ impl Charter {
             deciders: deciders(view, charter),
             leaves_out: earlier.iter().filter(|it| !trustees.contains(it)).map(person).collect(),
             upholds: motions_in_words(view, ledger.upholds(charter)),
-            drops: motions_in_words(view, &Vec::from_iter(ledger.drops(charter))),
+            change: voice.change(trustees, quorum, &drops),
+            drops,
             weakness: weakness(trustees.len(), quorum as usize).map(String::from),
         }
     }

@@ -20,6 +20,7 @@ use super::{
     plan::Plan,
     showing::people,
     unordered::UnorderedAct,
+    voice::Voice,
 };
 use crate::{
     Collisions, Person, Problem, Standing, content::misplaced::Layout,
@@ -166,7 +167,13 @@ impl Consequences {
         for change in &mut at_once.people {
             change.may_lapse = change.person.key.parse().is_ok_and(&may_lapse);
         }
-        let charter = plan.charter().map(|charter| Charter::of(&after, charter));
+        let charter = plan.charter().map(|entry| {
+            let charter = Charter::of(Voice { view: &after, me }, entry);
+            // A deciding vote has made its change by the end of the plan.
+            let trustees = after.ledger().trustees_of(entry);
+            let change = Voice { view: &view, me }.change(trustees, charter.quorum, &charter.drops);
+            Charter { change, ..charter }
+        });
 
         let revocations = plan.entries().filter(|&entry| after.ledger().is_revocation(entry));
         let revoked = revocations.filter_map(|entry| after.ledger().get(entry).who());

@@ -27,8 +27,13 @@ impl Alerts<'_> {
     /// The first trustee is offered the role, and the others the vote for whoever was put forward.
     pub(super) fn no_admin(&self) -> Option<Alert> {
         let (view, permissions) =
-            (self.view, Some(self.view.permissions()).filter(|it| it.has_no_admin())?);
-        let message = "This dossier has no admin, so nobody can invite or remove anyone.";
+            (self.view, Some(self.view.permissions()).filter(|it| it.needs_admin_for(self.me))?);
+        let message = match permissions.has_no_admin() {
+            true => "This dossier has no admin, so nobody can invite or remove anyone.",
+            false => {
+                "Only word has come of what makes anyone an admin, so until the rest arrives nobody can invite or remove anyone."
+            }
+        };
         let (hint, remedy) = match permissions.leading_appointment() {
             None => (
                 "The trustees can appoint one: the first gives someone the role of admin, and the \

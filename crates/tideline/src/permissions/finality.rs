@@ -13,6 +13,18 @@ const MOST_EXAMINED: usize = 10;
 /// How many of someone's latest revocations are examined for those of a contest.
 const MOST_CONTESTS_EXAMINED: usize = 64;
 
+/// What to do about a danger that too few trustees are left to end.
+pub(super) const WAY_OUT: &str = "No vote of those who remain can end this. Move the work to a new dossier, with `tideline move`.";
+
+/// Whether the trustees who are members are no quorum, and none of them has a side to take in a
+/// dispute, which could bring another back.
+pub(crate) fn is_deadlocked(view: &View) -> bool {
+    let roster = view.roster();
+    let sitting = || roster.trustees().iter().copied().filter(|&it| roster.role(it).is_some());
+    let is_open = |it: &Dispute| sitting().any(|who| side_with_trustee(view, who, it).is_some());
+    sitting().count() < roster.quorum() as usize && !view.disputes().iter().any(is_open)
+}
+
 /// Whether `who` can undo their removal. Someone who has never had a seat that passed cannot.
 pub(crate) fn removal(view: &View, who: Key) -> Option<Removal> {
     let Permissions { roster, applied_roster, .. } = view.permissions();
@@ -113,7 +125,28 @@ impl Finality {
 
     /// What must still happen, in sentences for `me` to read.
     pub fn missing_steps(&self, view: &View, me: Key) -> Vec<String> {
-        self.obstacles.iter().filter_map(|obstacle| self.in_words(view, me, obstacle)).collect()
+        let steps = self.obstacles.iter().filter_map(|obstacle| self.in_words(view, me, obstacle));
+        let is_said = self.obstacles.iter().any(|it| matches!(it, Obstacle::BeyondRepair { .. }));
+        let way_out = (!is_said && self.is_out_of_reach(view)).then(|| WAY_OUT.into());
+        steps.chain(way_out).collect()
+    }
+
+    /// Whether nothing that members can sign would make the removal final, so that they should move.
+    pub fn is_out_of_reach(&self, view: &View) -> bool {
+        let is_short = |ballot: &Ballot| ballot.awaited.len() < ballot.needed as usize;
+        let is_trustee = view.roster().trustees().contains(&self.who);
+        let is_stalled = |obstacle: &Obstacle| match obstacle {
+            Obstacle::BeyondRepair { .. } => true,
+            Obstacle::StillTrustee { ballot, .. } => {
+                is_short(self.proposal.as_ref().map_or(ballot, |it| &it.ballot))
+                    && is_deadlocked(view)
+            }
+            Obstacle::SeatCanRevoke { seniors, ballot, .. } => {
+                !is_trustee && seniors.is_empty() && is_short(ballot) && is_deadlocked(view)
+            }
+            Obstacle::NeedsRepair { .. } | Obstacle::AdoptionUnseen { .. } => false,
+        };
+        self.obstacles.iter().any(is_stalled)
     }
 
     fn in_words(&self, view: &View, me: Key, obstacle: &Obstacle) -> Option<String> {
@@ -127,6 +160,10 @@ impl Finality {
             Obstacle::SeatCanRevoke { seniors, ballot, .. } if seniors.is_empty() => format!(
                 "The removal of {person} becomes final once the trustees confirm it. {}",
                 progress(ballot)
+            ),
+            Obstacle::SeatCanRevoke { seniors, .. } if is_deadlocked(view) => format!(
+                "The removal of {person} becomes final once a more senior admin confirms it: {}.",
+                people(view, me, seniors, "or"),
             ),
             Obstacle::SeatCanRevoke { seniors, ballot, .. } => format!(
                 "The removal of {person} becomes final once a more senior admin confirms it: {}. \

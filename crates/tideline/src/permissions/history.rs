@@ -6,7 +6,10 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{self as core, Action, Dossier, NameChange, Op, View, rule::Entry};
+use tideline_core::{
+    self as core, Action, Dossier, NameChange, Op, Reason, View,
+    rule::{Authority, Entry},
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::charters::{deciders, motion_in_words};
@@ -56,6 +59,9 @@ pub struct Deed {
     pub stands: bool,
     /// Whether the trustees have carried it.
     pub is_carried: bool,
+    /// If it is a revocation that fell with its author's seat, on whose authority that was closed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overruled_by: Option<Overruling>,
     /// Why it stands, or does not.
     pub grounds: Vec<Ground>,
     /// The time claimed for it, in Unix seconds. It is for display only.
@@ -63,6 +69,36 @@ pub struct Deed {
     /// Whether this is the first that is listed, and there are earlier ones for a higher limit to find.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub follows_unlisted: bool,
+}
+
+/// Whose authority made a revocation fall.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Overruling {
+    /// That of a quorum.
+    Trustees,
+    /// That of this admin, who is senior to its author.
+    Senior(Person),
+}
+
+impl Overruling {
+    fn of(view: &View, revocation: Entry) -> Option<Self> {
+        let (graph, ledger, roster) = (view.graph(), view.ledger(), view.roster());
+        if !ledger.is_revocation(revocation) || roster.stands(revocation) {
+            return None;
+        }
+        let Reason::NotKept { revocation: blow } = view.reason(graph.op_of(revocation)) else {
+            return None;
+        };
+        let blows = ledger.revocations_of(ledger.get(graph.entry_of(blow)?).who()?).iter().copied();
+        let felling = blows.filter(|&it| !ledger.keep_reaches(it, revocation));
+        let (authority, blow) = felling.filter_map(|it| Some((roster.authority(it)?, it))).min()?;
+        let Authority::Seat { rank, .. } = authority else { return Some(Self::Trustees) };
+        let endorsers = ledger.endorsements_of(blow).iter().copied();
+        let mut backers = [blow].into_iter().chain(endorsers).map(|it| ledger.get(it).author);
+        let senior = backers.find(|&who| ledger.seats_of(who).iter().any(|it| it.rank == rank))?;
+        Some(Self::Senior(Person::of(view, senior)))
+    }
 }
 
 /// The kinds of [`Deed`].
@@ -172,6 +208,7 @@ fn describe(view: &View, times: &ClaimedTimes, entry: Entry, proposed: &BTreeSet
         follows: permission.links().map(ToString::to_string).collect(),
         stands: !view.is_excluded(op),
         is_carried: view.roster().is_carried(entry),
+        overruled_by: Overruling::of(view, entry),
         grounds: why::grounds(view, op),
         claimed_at_s: times.of(op),
         follows_unlisted: false,
@@ -277,6 +314,7 @@ fn describe_name(
         follows: Vec::new(),
         stands: view.takes_effect(op),
         is_carried: false,
+        overruled_by: None,
         grounds: why::grounds(view, op),
         claimed_at_s: times.of(op),
         follows_unlisted: false,

@@ -6,6 +6,9 @@
 pub(crate) mod acts;
 pub(crate) mod alerts;
 pub(crate) mod appointees;
+#[cfg(test)]
+mod board;
+pub(crate) mod cards;
 pub(crate) mod cautions;
 pub(crate) mod charters;
 pub(crate) mod consequences;
@@ -35,6 +38,7 @@ pub(crate) mod showing;
 pub(crate) mod surroundings;
 pub(crate) mod unordered;
 pub(crate) mod unsettled;
+pub(crate) mod voice;
 pub(crate) mod waivers;
 pub(crate) mod writing_anyway;
 
@@ -44,12 +48,13 @@ pub use self::{
         replace_key, revoke, sign, vote, vote_out,
     },
     alerts::{Alert, Concern},
+    cards::{Card, Means, Offer},
     charters::{Charter, Charters, Proposal, Trustees, charters, trustees},
     consequences::{Change, Consequences, Effects, LastSeen, Work},
     dismissal::{Dismissal, Prospect, preview_dismissal},
     droppable::Droppable,
     fates::Fates,
-    history::{CharterFate, CharterMention, Deed, DeedKind, Latest, permissions},
+    history::{CharterFate, CharterMention, Deed, DeedKind, Latest, Overruling, permissions},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     invitations::{
         Approve, Approved, Invite, Invited, JoinRequest, JoinRequests, approve, invite, requests,

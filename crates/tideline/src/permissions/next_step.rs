@@ -1,10 +1,10 @@
 //! Whose step is next, as data, so that the editor can say it in one sentence.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Ballot, Key, Obstacle, Op, Proposal, View};
+use tideline_core::{Ballot, Key, Obstacle, Op, Proposal};
 use utoipa::ToSchema;
 
-use super::{charters::Charter, finality::Finality};
+use super::{charters::Charter, finality::Finality, voice::Voice};
 use crate::Person;
 
 /// The next thing that must happen for a removal to be final, or a charter adopted.
@@ -22,6 +22,8 @@ pub struct NextStep {
     pub seniors: Vec<Person>,
     /// The charter that the votes are for, if one has been written.
     pub charter: Option<Charter>,
+    /// All that as a clause for this peer's person: "Cat must vote too".
+    pub words: String,
 }
 
 /// What a step asks of people.
@@ -42,7 +44,8 @@ pub enum StepKind {
 
 impl NextStep {
     /// The step for the gravest obstacle to a removal, if there is any.
-    pub(crate) fn toward(view: &View, finality: &Finality) -> Option<Self> {
+    pub(crate) fn toward(voice: Voice, finality: &Finality) -> Option<Self> {
+        let view = voice.view;
         let gravity = |obstacle: &&Obstacle| match obstacle {
             Obstacle::BeyondRepair { .. } => 4,
             Obstacle::NeedsRepair { .. } => 3,
@@ -50,52 +53,67 @@ impl NextStep {
             Obstacle::SeatCanRevoke { .. } => 1,
             Obstacle::AdoptionUnseen { .. } => 0,
         };
-        Some(match finality.obstacles.iter().max_by_key(gravity)? {
-            Obstacle::BeyondRepair { .. } => Self::of_people(view, StepKind::Move, &[]),
+        let step = match finality.obstacles.iter().max_by_key(gravity)? {
+            _ if finality.is_out_of_reach(view) => Self::of_people(voice, StepKind::Move, &[]),
+            Obstacle::BeyondRepair { .. } => Self::of_people(voice, StepKind::Move, &[]),
             Obstacle::NeedsRepair { ballot, proposal, .. } => {
-                Self { kind: StepKind::Repair, ..Self::of_ballot(view, ballot, *proposal) }
+                Self { kind: StepKind::Repair, ..Self::of_ballot(voice, ballot, *proposal) }
             }
             Obstacle::StillTrustee { ballot, .. } => match &finality.proposal {
-                Some(proposal) => Self::of_proposal(view, proposal),
-                None => Self::of_ballot(view, ballot, None),
+                Some(proposal) => Self::of_proposal(voice, proposal),
+                None => Self::of_ballot(voice, ballot, None),
             },
             Obstacle::SeatCanRevoke { seniors, proposal, ballot } => {
-                Self { seniors: people(view, seniors), ..Self::of_ballot(view, ballot, *proposal) }
+                Self { seniors: voice.people(seniors), ..Self::of_ballot(voice, ballot, *proposal) }
             }
             Obstacle::AdoptionUnseen { charter, awaited } => {
                 let voters = view.roster().voters(view.graph().entry_of(*charter)?);
                 match Vec::from_iter(voters.filter(|voter| awaited.contains(voter))) {
                     voters if voters.is_empty() => {
-                        Self::of_people(view, StepKind::Confirm, awaited)
+                        Self::of_people(voice, StepKind::Confirm, awaited)
                     }
-                    voters => Self::of_people(view, StepKind::Sync, &voters),
+                    voters => Self::of_people(voice, StepKind::Sync, &voters),
                 }
             }
-        })
+        };
+        Some(step.told(voice))
+    }
+
+    /// Whether it needs more votes than members have left to cast.
+    pub(crate) fn lacks_voters(&self) -> bool {
+        self.awaited.len() < self.needed as usize
+    }
+
+    fn told(self, voice: Voice) -> Self {
+        Self { words: voice.step(&self), ..self }
     }
 
     /// The votes that a charter still needs.
-    pub(crate) fn of_proposal(view: &View, proposal: &Proposal) -> Self {
+    pub(crate) fn of_proposal(voice: Voice, proposal: &Proposal) -> Self {
         let kind = if proposal.is_repair { StepKind::Repair } else { StepKind::Vote };
-        Self { kind, ..Self::of_ballot(view, &proposal.ballot, Some(proposal.op)) }
+        Self { kind, ..Self::of_ballot(voice, &proposal.ballot, Some(proposal.op)) }.told(voice)
     }
 
-    fn of_ballot(view: &View, ballot: &Ballot, charter: Option<Op>) -> Self {
-        let charter = charter.and_then(|op| view.graph().entry_of(op));
+    fn of_ballot(voice: Voice, ballot: &Ballot, charter: Option<Op>) -> Self {
+        let charter = charter.and_then(|op| voice.view.graph().entry_of(op));
         Self {
             needed: ballot.needed,
-            voted: people(view, &ballot.voted),
-            charter: charter.map(|entry| Charter::of(view, entry)),
-            ..Self::of_people(view, StepKind::Vote, &ballot.awaited)
+            voted: voice.people(&ballot.voted),
+            charter: charter.map(|entry| Charter::of(voice, entry)),
+            ..Self::of_people(voice, StepKind::Vote, &ballot.awaited)
         }
     }
 
-    fn of_people(view: &View, kind: StepKind, awaited: &[Key]) -> Self {
-        let (needed, awaited) = (awaited.len() as u32, people(view, awaited));
-        Self { kind, awaited, needed, voted: Vec::new(), seniors: Vec::new(), charter: None }
+    fn of_people(voice: Voice, kind: StepKind, awaited: &[Key]) -> Self {
+        let (needed, awaited) = (awaited.len() as u32, voice.people(awaited));
+        Self {
+            kind,
+            awaited,
+            needed,
+            voted: Vec::new(),
+            seniors: Vec::new(),
+            charter: None,
+            words: String::new(),
+        }
     }
-}
-
-fn people(view: &View, keys: &[Key]) -> Vec<Person> {
-    keys.iter().map(|&key| Person::of(view, key)).collect()
 }

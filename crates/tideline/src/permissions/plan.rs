@@ -22,6 +22,7 @@ use super::{
         require_same_person, with_replacement,
     },
     unordered::UnorderedAct,
+    voice::Voice,
 };
 use crate::{Kind, Person, Problem, lookup};
 
@@ -290,11 +291,15 @@ impl<'a> Plan<'a> {
     /// The first step that would still be missing afterwards.
     pub fn next_step(&self) -> Option<NextStep> {
         let view = self.after.now();
+        let (voice, removals) = (Voice { view: &view, me: self.me() }, self.removals(&view));
+        if let Some(hopeless) = removals.iter().find(|it| it.is_out_of_reach(&view)) {
+            return NextStep::toward(voice, hopeless);
+        }
         let charter = self.charter().map(|charter| view.graph().op_of(charter));
         if let Some(proposal) = view.proposals().iter().find(|it| Some(it.op) == charter) {
-            return Some(NextStep::of_proposal(&view, proposal));
+            return Some(NextStep::of_proposal(voice, proposal));
         }
-        self.removals(&view).iter().find_map(|removal| NextStep::toward(&view, removal))
+        removals.iter().find_map(|removal| NextStep::toward(voice, removal))
     }
 
     /// How far from final it would leave the removals that it bears on.

@@ -11,10 +11,25 @@ impl Permissions<'_> {
         self.roster.charter().is_some() && self.roster.members().all(|(_, it)| it != Role::Admin)
     }
 
-    /// If there is no admin, the grant with most backers among those that would make one if they were
+    /// Whether nobody can act as an admin, which takes that role in both rosters. So it is also true if
+    /// the only admin owes the role to a notice, whose operation may never come.
+    pub fn has_no_able_admin(&self) -> bool {
+        let is_able =
+            |(who, role)| role == Role::Admin && self.applied_roster.role(who) == Some(role);
+        self.has_no_admin()
+            || self.applied_roster.charter().is_some() && !self.roster.members().any(is_able)
+    }
+
+    /// Whether `who` is to take part in appointing an admin. The copy of someone who is removed always
+    /// lags, so to them a notice is as good as its operation.
+    pub fn needs_admin_for(&self, who: Key) -> bool {
+        self.has_no_admin() || self.roster.role(who).is_some() && self.has_no_able_admin()
+    }
+
+    /// If no admin can act, the grant with most backers among those that would make one if they were
     /// carried. All trustees pick the same, though several began at once.
     pub fn leading_appointment(&self) -> Option<Entry> {
-        let Self { ledger, roster, .. } = *Some(self).filter(|it| it.has_no_admin())?;
+        let Self { ledger, roster, .. } = *Some(self).filter(|it| it.has_no_able_admin())?;
         let would_appoint = |&motion: &Entry| {
             let seat = ledger.get(motion).who().and_then(|who| ledger.seat(who, motion));
             seat.is_some_and(|it| {
@@ -93,6 +108,6 @@ impl View<'_> {
 
     /// Whether `by` may sign the grant of an admin without being one.
     pub fn may_appoint_for_quorum(&self, by: Key) -> bool {
-        self.permissions().has_no_admin() && self.roster().trustees().contains(&by)
+        self.permissions().needs_admin_for(by) && self.roster().trustees().contains(&by)
     }
 }

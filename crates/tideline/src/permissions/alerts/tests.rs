@@ -1,13 +1,12 @@
 //! After random disputes among five trustees, the steps that are offered come to an end.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use tideline_core::{Dossier, Founding, Pack, Signer, graph::Cut};
 
 use super::*;
-use crate::permissions::plan::Plan;
+use crate::permissions::board::Board;
 
 const TRUSTEES: usize = 5;
 /// More steps than anyone is asked to take without hearing from a colleague.
@@ -21,23 +20,9 @@ struct Offer {
     purpose: String,
 }
 
-/// The trustees, with a copy each.
-struct Board {
-    signers: Vec<Signer>,
-    copies: Vec<Dossier>,
-}
-
 impl Board {
-    fn new() -> Result<Self> {
-        let signers = Vec::from_iter((1..=TRUSTEES as u8).map(|it| Signer::from_seed([it; 32])));
-        let admins = Vec::from_iter(signers.iter().map(Signer::key));
-        let founding = Founding { salt: [0; 32], trustees: admins.clone(), admins, quorum: 3 };
-        let copies = vec![Dossier::create(founding, &signers[0], 0)?; TRUSTEES];
-        Ok(Self { signers, copies })
-    }
-
     fn after_disputes(dice: &mut impl Rng) -> Result<Self> {
-        let mut board = Self::new()?;
+        let mut board = Self::of(TRUSTEES, TRUSTEES)?;
         for _ in 0..dice.random_range(2..7) {
             let [by, subject, hearer] = [(); 3].map(|()| dice.random_range(0..TRUSTEES));
             let who = board.signers[subject].key().to_string();
@@ -54,30 +39,6 @@ impl Board {
             }
         }
         Ok(board)
-    }
-
-    fn tell(&mut self, from: usize, to: usize) -> Result<()> {
-        let graph = self.copies[from].graph();
-        for pack in graph.packs(&mut Cut::default(), &graph.whole())? {
-            self.copies[to].stage(&Pack::decode(&pack)?.verify()?)?.commit();
-        }
-        Ok(())
-    }
-
-    fn plan(&self, by: usize, step: &Intention) -> Result<Plan<'_>> {
-        Plan::make(step, &self.copies[by], &[], &self.signers[by]).map_err(|it| anyhow!(it.cause))
-    }
-
-    /// Signs a step, and then the one endorsement that a peer signs unasked.
-    fn take(&mut self, by: usize, step: &Intention) -> Result<()> {
-        self.copies[by] = self.plan(by, step)?.after;
-        let (copy, signer) = (&mut self.copies[by], &self.signers[by]);
-        if let Some(act) = copy.now().plan_second_endorsement(signer.key()) {
-            let mut author = copy.author(signer, 0);
-            author.act(&act)?;
-            author.seal()?.commit();
-        }
-        Ok(())
     }
 
     fn offers(&self, to: usize) -> Result<Vec<Offer>> {
@@ -135,7 +96,7 @@ fn the_steps_that_are_offered_come_to_an_end() -> Result<()> {
 
 #[test]
 fn a_trustee_who_has_voted_to_drop_a_lapsed_removal_is_not_asked_to_adopt_it_again() -> Result<()> {
-    let mut board = Board::new()?;
+    let mut board = Board::of(TRUSTEES, TRUSTEES)?;
     let keys = Vec::from_iter(board.signers.iter().map(|it| it.key().to_string()));
     let [ann, ben, cat, dan, eve] = [0, 1, 2, 3, 4];
     let act = |board: &mut Board, by: usize, act| {
