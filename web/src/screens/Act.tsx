@@ -103,7 +103,9 @@ export function Act(props: ActProps) {
       }
       cancel={closeDialog}
     >
-      <p class="soft">In “<bdi>{dossier.status.value?.name}</bdi>”</p>
+      <p class="soft">
+        In “<bdi>{dossier.status.value?.name}</bdi>”
+      </p>
       {children}
       {act && (
         <Gist

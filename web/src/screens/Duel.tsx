@@ -14,9 +14,12 @@ export function Duel({ removals }: { removals: [Deed, Deed] }) {
       </div>
       <Side own={second} rival={first} />
       <figcaption>
-        <strong>A duel.</strong> {verbOf(first) === verbOf(second) ? `They ${verbOf(first)} each other` : "One removed the other, who had demoted them"}, and neither had heard of the other’s act.{" "}
-        <Verdict first={first} second={second} /> Every computer decides it the same way, whichever
-        it heard of first.
+        <strong>A duel.</strong>{" "}
+        {verbOf(first) === verbOf(second)
+          ? `They ${verbOf(first)} each other`
+          : "One removed the other, who had demoted them"}
+        , and neither had heard of the other’s act. <Verdict first={first} second={second} /> Every
+        computer decides it the same way, whichever it heard of first.
       </figcaption>
     </figure>
   );

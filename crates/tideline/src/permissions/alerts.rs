@@ -500,7 +500,7 @@ fn lapsed_revocations(view: &View, who: Key) -> impl Iterator<Item = Entry> {
             Some(seat.role) == roster.role(who)
                 && roster.is_open(ledger, seat)
                 && ledger.in_past(motion, seat.grant)
-                && ![who, ledger.get(motion).author].contains(&ledger.get(seat.grant).author)
+                && ledger.get(seat.grant).author != who
         })
     };
     let doubtful = view.doubtful_revocations(who).into_iter();
