@@ -495,11 +495,20 @@ fn lapsed_revocations(view: &View, who: Key) -> impl Iterator<Item = Entry> {
             Reason::NotKept { revocation } if graph.author(revocation) == who)
     };
     let (ledger, roster) = (view.ledger(), view.roster());
+    // A grant does not link a revocation that has fallen, but it does link what felled that.
+    let follows_fall = move |motion, grant| {
+        let seats = ledger.seats_of(ledger.get(motion).author).iter();
+        let mut held =
+            seats.filter(|it| it.role == Role::Admin && ledger.in_past(it.grant, motion));
+        ledger.in_past(motion, grant)
+            || held
+                .all(|seat| view.behind_closure(seat).iter().any(|&it| ledger.in_past(it, grant)))
+    };
     let is_answered = move |motion| {
         ledger.seats_of(who).iter().any(|seat| {
             Some(seat.role) == roster.role(who)
                 && roster.is_open(ledger, seat)
-                && ledger.in_past(motion, seat.grant)
+                && follows_fall(motion, seat.grant)
                 && ledger.get(seat.grant).author != who
         })
     };

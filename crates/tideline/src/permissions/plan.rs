@@ -292,14 +292,13 @@ impl<'a> Plan<'a> {
     pub fn next_step(&self) -> Option<NextStep> {
         let view = self.after.now();
         let (voice, removals) = (Voice { view: &view, me: self.me() }, self.removals(&view));
-        if let Some(hopeless) = removals.iter().find(|it| it.is_out_of_reach(&view)) {
-            return NextStep::toward(voice, hopeless);
-        }
         let charter = self.charter().map(|charter| view.graph().op_of(charter));
-        if let Some(proposal) = view.proposals().iter().find(|it| Some(it.op) == charter) {
-            return Some(NextStep::of_proposal(voice, proposal));
-        }
-        removals.iter().find_map(|removal| NextStep::toward(voice, removal))
+        let proposal = view.proposals().into_iter().find(|it| Some(it.op) == charter);
+        let vote = proposal.map(|it| NextStep::of_proposal(voice, &it));
+        let hopeless = removals.iter().find(|it| it.is_out_of_reach(&view));
+        vote.filter(|it| hopeless.is_none() || !it.lacks_voters()).or_else(|| {
+            hopeless.into_iter().chain(&removals).find_map(|it| NextStep::toward(voice, it))
+        })
     }
 
     /// How far from final it would leave the removals that it bears on.

@@ -107,7 +107,7 @@ fn check_state(board: &Board, seen: &mut BTreeSet<String>) -> Result<()> {
     for (reader, alerts) in all.iter().enumerate() {
         // A removed person is shown a banner, which has words of its own.
         for alert in alerts.iter().filter(|it| it.concern != Concern::Removed) {
-            let context = || format!("reader {reader}, {:?}", alert.card);
+            let context = || format!("reader {reader}: {} {}", alert.card.now, alert.card.next);
             check_words(alert)
                 .and_then(|()| check_turn(&all, reader, alert))
                 .with_context(context)?;
