@@ -97,6 +97,18 @@ pub enum Request {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Turn down someone who has asked to join. The link stays good for the right person
+    Refuse {
+        dossier: String,
+        /// Their whole key, as `tideline requests` shows it
+        key: String,
+    },
+    /// Take back the unused links that you made for someone
+    Withdraw {
+        dossier: String,
+        /// The name on them
+        name: String,
+    },
     /// Give someone a role, and print the ticket with which they join
     Grant(Grant),
     /// Print a ticket again, with your present address

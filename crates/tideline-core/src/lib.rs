@@ -104,7 +104,7 @@ pub use graph::{After, Links, Salt};
 pub use operation::{
     Action, Anchor, Attachment, Char, Charter, Claim, Digest, Edit, Fingerprint, Founding, Key,
     Log, Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer,
-    Transcription, verify, verify_all,
+    Transcription, WithheldHub, verify, verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{

@@ -239,6 +239,25 @@ impl Home {
         Ok(self.dossiers_in(DOSSIERS, ".db")?.union(&marked).copied().collect())
     }
 
+    /// Deletes every file of a dossier that is marked as discarded. The mark goes last.
+    pub fn finish_discarding(&self, dossier: &DossierId) -> Result<(), Error> {
+        let (records, id) = (self.dossier_records(dossier), hex::encode(dossier));
+        if !records.contains(crate::record::DISCARDED)? {
+            return Ok(());
+        }
+        let mark = format!("{id}.{}.record", crate::record::DISCARDED);
+        for folder in [DOSSIERS, RECORDS].map(|it| self.path.join(it)) {
+            for path in files::files_in(&folder).at(&folder)? {
+                let name = path.file_name().and_then(|it| it.to_str()).unwrap_or_default();
+                if name.starts_with(&id) && name != mark {
+                    std::fs::remove_file(&path).at(&path)?;
+                    files::sync_parent(&path).at(&path)?;
+                }
+            }
+        }
+        records.remove(crate::record::DISCARDED)
+    }
+
     /// Whether a dossier is one of [those](Home::dossiers).
     pub fn has_dossier(&self, dossier: &DossierId) -> bool {
         self.has_had_log(&self.log_file(dossier))

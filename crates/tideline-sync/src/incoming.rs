@@ -69,7 +69,7 @@ impl Incoming {
     ) -> Result<Self, Refusal> {
         let content = match Message::decode(frame)? {
             Message::Pack { epoch, spare, bytes } => {
-                let pack = Pack::decode(&bytes)?;
+                let pack = Pack::decode(&bytes)?.with_hubs();
                 drop(bytes);
                 Content::Pack { epoch, spare, pack: pack.verify()? }
             }

@@ -330,6 +330,20 @@ impl<D: Disk> Replica<D> {
         let pack = Pack::decode(pack).map_err(Refusal::from)?.verify()?;
         let (start, had_lost_own_work) =
             (self.dossier.graph().end(), self.soundness.has_lost_work_of(self.owner()));
+        self.import_decoded(Pack::decode(pack).map_err(Refusal::from)?.with_hubs(), now)
+    }
+
+    /// The same for an outsider's evidence, which may withhold the hubs. Such a copy is never complete.
+    pub fn import_evidence(
+        &mut self,
+        pack: &[u8],
+        now: Millis,
+    ) -> Result<bool, SaveError<D::Error>> {
+        self.import_decoded(Pack::decode(pack).map_err(Refusal::from)?, now)
+    }
+
+    fn import_decoded(&mut self, pack: Pack, now: Millis) -> Result<bool, SaveError<D::Error>> {
+        let pack = pack.verify()?;
         match self.take(&pack, Origin::Trusted.into(), &|| false, now) {
             Ok(_) => {
                 if !had_lost_own_work {
@@ -349,7 +363,10 @@ impl<D: Disk> Replica<D> {
 
     /// Declares the copy complete: the user made the dossier, or brought all of it in a bundle.
     pub fn complete(&mut self) {
-        if !self.is_complete && !self.dossier.graph().ledger().is_empty() {
+        if !self.is_complete
+            && !self.dossier.graph().ledger().is_empty()
+            && !self.dossier.lacks_hubs()
+        {
             self.is_complete = true;
             self.events.push_back(Event::Completed);
         }

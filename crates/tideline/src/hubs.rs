@@ -104,6 +104,11 @@ pub(crate) fn place_of(address: &str) -> String {
         .map_or_else(|_| "an address that cannot be used".into(), |hub| hub.place())
 }
 
+/// Whether a listed address says more than where its hub is.
+pub(crate) fn has_password(address: &str) -> bool {
+    place_of(address) != address
+}
+
 fn is_meant_by(listed: &str, typed: &str) -> bool {
     let canonical = parse_hub(typed).map(|hub| hub.to_string());
     listed == typed

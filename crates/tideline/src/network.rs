@@ -217,6 +217,7 @@ impl Service {
 
     /// Fetches a first copy from one of a ticket's peers.
     pub(crate) async fn join(&self, ticket: &Ticket) -> Result<Created, Problem> {
+        self.peer.discard_evidence(ticket.dossier).await?;
         self.reach_for(&ticket.addresses()).await?;
         match self.peer.join(ticket, self.activity.observer()).await {
             Err(Error::Dial(_)) if ticket.addresses().is_empty() && !ticket.has_hub() => {
@@ -251,7 +252,11 @@ impl Service {
                     admin for a new one";
         let pending = |cause| Kind::Pending.because(cause, hint);
         let refused = |cause| Kind::Forbidden.because(cause, "ask the admin for another");
-        let joined = match self.peer.ask_to_join(link).await {
+        let decision = self.peer.ask_to_join(link).await;
+        if matches!(decision, Decision::Approved | Decision::Crowded | Decision::Expired) {
+            self.peer.discard_evidence(link.ticket.dossier).await?;
+        }
+        let joined = match decision {
             Decision::Approved => self.peer.join(&link.ticket, self.activity.observer()).await,
             // The grant is what admits, and a thief cannot hide that as he can the admin's answer.
             Decision::Crowded => match self.peer.join(&link.ticket, self.activity.observer()).await
@@ -268,6 +273,8 @@ impl Service {
                 return Err(pending("neither the admin nor a hub answers yet"));
             }
             Decision::Used => return Err(refused("this link has been used for someone else")),
+            Decision::Cancelled => return Err(refused("the admin has withdrawn this link")),
+            Decision::Refused => return Err(refused("the admin has refused your request")),
             Decision::Withdrawn => {
                 let cause =
                     "whoever sent you this link is no longer an admin, so cannot approve you";
@@ -415,6 +422,8 @@ pub async fn sync(
     let mut still_members = Vec::new();
     for who in &request.still_a_member {
         still_members.push(service.person_in(id, who).await?);
+    if request.with.is_some() {
+        service.peer.discard_evidence(id).await?;
     }
     let (rounds, is_welcome, mut caveats) = match &request.with {
         Some(with) => {

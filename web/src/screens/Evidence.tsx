@@ -41,9 +41,13 @@ export function Evidence({ dossier, versions }: Within & { versions: Position[] 
   // The name is a colleague's, and goes into a command that the user may paste.
   const words = named?.name.match(/[\p{L}\p{M}\p{N}]+/gu)?.join("-") ?? `${operations}`;
   const name = `evidence-${dossier.id.slice(0, 8)}-${[...words].slice(0, NAME_LETTERS).join("")}.tideline`;
-  async function save({ later }: Fields) {
-    const query = { version, with_later_edits: !!later };
-    const file = await dossier.get("evidence/{version}", query);
+  const [hasPassword, setHasPassword] = useState(false);
+  async function save({ later, passwords }: Fields) {
+    const query = { version, with_later_edits: !!later, with_hub_passwords: !!passwords };
+    const file = await dossier.get("evidence/{version}", query).catch((problem: Error) => {
+      if (problem.message.includes("password of the hub")) setHasPassword(true);
+      throw problem;
+    });
     setVerified(await post("verify", file));
     download(name, file);
   }
@@ -82,6 +86,12 @@ export function Evidence({ dossier, versions }: Within & { versions: Position[] 
           <input type="checkbox" name="later" />
           Include later edits, if this version cannot be proved without them
         </label>
+        {hasPassword && (
+          <label class="choice">
+            <input type="checkbox" name="passwords" />
+            Include the hub’s password, with which the reader could use that hub
+          </label>
+        )}
       </Form>
     );
   }

@@ -3,11 +3,11 @@
 import { useEffect, useState } from "preact/hooks";
 import { closeDialog, Done, openDialog } from "../parts/Dialog";
 import { Fingerprint } from "../parts/Fingerprint";
-import { Field, type Fields, Form } from "../parts/Form";
-import { useAnswer, useTicks } from "../parts/hooks";
+import { Failure, Field, type Fields, Form } from "../parts/Form";
+import { useAction, useAnswer, useTicks } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
 import type { JoinRequest, Role } from "../peer/types";
-import { listOf, STANDINGS } from "../words";
+import { STANDINGS } from "../words";
 import { NoHubWarning, useHubs } from "./Hubs";
 import { RoleChoice } from "./Invite";
 import type { Within } from "./Shell";
@@ -72,6 +72,17 @@ export function JoinRequests({ dossier }: Within) {
     const timer = setInterval(() => setRound((round) => round + 1), REQUESTS_PAUSE_MS);
     return () => clearInterval(timer);
   }, []);
+  const turningDown = useAction();
+  const turnDown = (request: () => Promise<unknown>) =>
+    turningDown.run(() => request().then(() => setRound((round) => round + 1)));
+  const withdraw = (name: string) => (
+    <button
+      aria-label={`Withdraw the link for ${name}`}
+      onClick={() => turnDown(() => dossier.post("withdraw", { name }))}
+    >
+      Withdraw the link
+    </button>
+  );
   const approve = (request: JoinRequest) =>
     openDialog(`Is this ${request.name}?`, <Approve dossier={dossier} request={request} />);
   return (
@@ -82,12 +93,20 @@ export function JoinRequests({ dossier }: Within) {
           <p>
             Someone has used the link for <bdi>{request.name}</bdi>, and is waiting.
           </p>
+          <div class="buttons">
           <button onClick={() => approve(request)}>Check and approve…</button>
+          <button onClick={() => turnDown(() => dossier.post("refuse", { key: request.key }))}>Refuse</button>
+          {withdraw(request.name)}
+          </div>
         </div>
       ))}
-      {!!value?.unanswered.length && (
-        <p class="soft">Not yet used: the link for {listOf(value.unanswered)}.</p>
-      )}
+      {[...new Set(value?.unanswered)].map((name) => (
+        <div key={name} class="attention">
+          <p class="soft">Not yet used: the link for <bdi>{name}</bdi>.</p>
+          {withdraw(name)}
+        </div>
+      ))}
+      <Failure message={turningDown.failure} />
       {value?.caveat && <p class="soft">{value.caveat}</p>}
     </>
   );

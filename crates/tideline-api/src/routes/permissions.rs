@@ -10,8 +10,9 @@ use tideline::{
     permissions::{
         self, Acted, Agreement, Approve, Approved, Charters, Consent, Consequences, Deed,
         Dismissal, Fingerprint, Grant, Granted, IdentityCheck, Intention, Invite, Invited,
-        JoinRequests, LastSeen, Latest, Members, Naming, People, Propose, Repair, ReplaceKey,
-        Revoke, Risks, Subject, Trustees, Vote, VoteOut, WhichRoster, WritingAnyway,
+        JoinRequests, LastSeen, Latest, Members, Naming, People, Propose, Refuse, Repair,
+        ReplaceKey, Revoke, Risks, Subject, Trustees, TurnedDown, Vote, VoteOut, WhichRoster,
+        Withdraw, WritingAnyway,
     },
 };
 use utoipa_axum::router::OpenApiRouter;
@@ -39,6 +40,8 @@ pub(super) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(invite))
         .routes(routes!(requests))
         .routes(routes!(approve))
+        .routes(routes!(withdraw))
+        .routes(routes!(refuse))
         .routes(routes!(name))
         .routes(routes!(preview_name))
         .routes(routes!(fingerprint_of))
@@ -274,6 +277,28 @@ async fn approve(
     Json(request): Json<Approve>,
 ) -> Answer<Approved> {
     Ok(Json(permissions::approve(&service, &dossier, request).await?))
+}
+
+/// Takes back the unused links that were made for someone.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/withdraw",
+    request_body = Withdraw, responses((status = OK, body = TurnedDown)))]
+async fn withdraw(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Withdraw>,
+) -> Answer<TurnedDown> {
+    Ok(Json(permissions::withdraw(&service, &dossier, request).await?))
+}
+
+/// Turns down a key that has asked to join.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/refuse",
+    request_body = Refuse, responses((status = OK, body = TurnedDown)))]
+async fn refuse(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(request): Json<Refuse>,
+) -> Answer<TurnedDown> {
+    Ok(Json(permissions::refuse(&service, &dossier, request).await?))
 }
 
 /// Names someone. Only an admin can.

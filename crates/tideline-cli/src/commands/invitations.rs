@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use tideline_api::{
     self as api, Approve, Approved, Created, Identity, Invitation, Invited, JoinRequest,
-    JoinRequests, Kind, Problem,
+    JoinRequests, Kind, Problem, Refuse, TurnedDown, Withdraw,
 };
 use tideline_node::Link;
 
@@ -48,6 +48,7 @@ impl Context {
             for request in requests {
                 lines.extend(describe(request));
                 lines.push(format!("Then: tideline approve {dossier:?} {}", request.key));
+                lines.push(format!("If they differ: tideline refuse {dossier:?} {}", request.key));
                 lines.push(String::new());
             }
             let (nobody, unused) = match caveat {
@@ -83,6 +84,21 @@ impl Context {
                 "Approved. {}",
                 caveat.as_deref().unwrap_or("Their `join` now goes ahead.")
             )]
+        })
+    }
+
+    pub async fn refuse(&self, dossier: &str, key: String) -> Outcome {
+        let done: TurnedDown =
+            self.client.post(&within(dossier, "refuse"), &Refuse { key }).await?;
+        let said =
+            "Refused. The link is still good for the right person, unless you `withdraw` it.";
+        self.console.report(&done, |_| vec![said.into()])
+    }
+
+    pub async fn withdraw(&self, dossier: &str, name: String) -> Outcome {
+        let done = self.client.post(&within(dossier, "withdraw"), &Withdraw { name }).await?;
+        self.console.report(&done, |TurnedDown { links }| {
+            vec![format!("Withdrew {}. Nobody can join with that now.", api::count(*links, "link"))]
         })
     }
 

@@ -137,6 +137,8 @@ impl Context {
             Request::Approve { dossier, key, consent } => {
                 self.approve(&dossier, key, consent).await
             }
+            Request::Refuse { dossier, key } => self.refuse(&dossier, key).await,
+            Request::Withdraw { dossier, name } => self.withdraw(&dossier, name).await,
             Request::Grant(grant) => self.grant(grant).await,
             Request::Ticket { dossier } => self.ticket(&dossier).await,
             Request::Join { ticket, word } => self.join(ticket.join(" "), word).await,

@@ -45,8 +45,13 @@ impl Subject {
             Setting::DocumentName(document, _) => Self::DocumentName(document),
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
-            Setting::Hub(ref address, _) => Self::Hub(blake3::hash(address.as_bytes()).into()),
-            Setting::HubOnLink(who, ref address, _) => {
+            Setting::WithheldHub(hub) if hub.is_on_link => Self::HubOnLink(hub.hash),
+            Setting::WithheldHub(hub) => Self::Hub(hub.hash),
+            Setting::Hub(ref address, _) | Setting::ExposedHub(ref address, _) => {
+                Self::Hub(blake3::hash(address.as_bytes()).into())
+            }
+            Setting::HubOnLink(who, ref address, _)
+            | Setting::ExposedHubOnLink(who, ref address, _) => {
                 Self::HubOnLink(blake3::keyed_hash(&who.0, address.as_bytes()).into())
             }
             Setting::Version(ref name, _) | Setting::ProvenVersion(ref name) => {

@@ -97,8 +97,11 @@ impl View<'_> {
 /// kind is listed, so that a new one cannot be forgotten.
 fn adds_to_state(setting: &Setting) -> bool {
     match setting {
-        Setting::Hub(_, is_set) | Setting::Version(_, is_set) => *is_set,
-        Setting::HubOnLink(..) | Setting::ProvenVersion(_) => true,
+        Setting::WithheldHub(hub) => hub.is_on_link || hub.is_named,
+        Setting::Hub(_, is_set) | Setting::ExposedHub(_, is_set) | Setting::Version(_, is_set) => {
+            *is_set
+        }
+        Setting::HubOnLink(..) | Setting::ExposedHubOnLink(..) | Setting::ProvenVersion(_) => true,
         Setting::RemovalLost(_, is_lost) => *is_lost,
         Setting::MovedTo(dossier) => dossier.is_some(),
         Setting::MovedFrom(_) | Setting::Waived(..) | Setting::Transcribed(_) => true,

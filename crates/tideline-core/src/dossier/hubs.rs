@@ -2,18 +2,33 @@
 
 use std::{collections::BTreeSet, iter::once};
 
-use super::{View, catalogue::Subject};
-use crate::{Edit, Key, Op, Role, Setting, graph::Effect, rule::Entry};
+use super::{Dossier, View, catalogue::Subject};
+use crate::{
+    Edit, Key, Op, Role, Setting,
+    graph::{Effect, Graph},
+    rule::Entry,
+};
 
 impl<'a> View<'a> {
     /// The addresses of the hubs that admins have listed, in the same order on every replica.
     pub fn hubs(&self) -> impl Iterator<Item = &'a str> {
-        self.settings().of_hubs().filter_map(|op| match self.graph().piece(op).effect() {
-            Effect::Edit(Edit::Set { setting: Setting::Hub(address, true), .. }) => {
+        self.settings().of_hubs().filter_map(|op| self.hub_of(op).filter(|it| it.1).map(|it| it.0))
+    }
+
+    /// The addresses that no file of this version can leave out, since an earlier release signed them.
+    pub fn exposed_hubs(&self) -> BTreeSet<&'a str> {
+        let held = self.dossier.catalogue.admin_settings.iter().filter(|&&op| self.holds(op));
+        let exposed = |&op: &Op| match setting_of(self.graph(), op)? {
+            Setting::ExposedHub(address, _) | Setting::ExposedHubOnLink(_, address, _) => {
                 Some(&**address)
             }
             _ => None,
-        })
+        };
+        held.filter_map(exposed).collect()
+    }
+
+    fn hub_of(&self, op: Op) -> Option<(&'a str, bool)> {
+        setting_of(self.graph(), op)?.hub()
     }
 
     /// The edit that has last listed or dropped the hub with this address, unless all such are excluded.
@@ -29,14 +44,12 @@ impl<'a> View<'a> {
     /// Whether the link with which someone was let in agrees with an edit that lists or drops a hub,
     /// if the admin who let them in has said what the link names.
     pub fn link_agrees_with(&self, who: Key, setting: Op) -> Option<bool> {
-        let Effect::Edit(Edit::Set { setting: Setting::Hub(address, is_listed), .. }) =
-            self.graph().piece(setting).effect()
-        else {
-            return None;
-        };
-        let agreement = Setting::HubOnLink(who, address.clone(), *is_listed);
+        let (address, is_listed) = self.hub_of(setting)?;
+        let agreement = Setting::HubOnLink(who, address.into(), is_listed);
         let (_, said) = self.in_force(Subject::of(&agreement))?;
-        Some(matches!(said, Edit::Set { setting, .. } if *setting == agreement))
+        Some(
+            matches!(said, Edit::Set { setting, .. } if setting.without_hub() == agreement.without_hub()),
+        )
     }
 
     /// The admins who have listed the hub with this address.
@@ -50,9 +63,8 @@ impl<'a> View<'a> {
     /// holds them all, they may go by another list. A revocation that has fallen decides nothing, and need not be held.
     pub fn reversals_of_hub(&self, address: &str, is_listed: bool) -> Vec<Op> {
         let (graph, ledger) = (self.graph(), self.ledger());
-        let overruled = Setting::Hub(address.into(), !is_listed);
         let is_excluded = |&op: &Op| {
-            matches!(graph.piece(op).effect(), Effect::Edit(Edit::Set { setting, .. }) if *setting == overruled)
+            self.hub_of(op) == Some((address, !is_listed))
                 && self.holds(op)
                 && !self.takes_effect(op)
         };
@@ -81,12 +93,8 @@ impl<'a> View<'a> {
     /// that came before someone's first grant gave them effect. The edits themselves may be later than that grant.
     pub fn listings_at_grant(&self, who: Key) -> Vec<(&'a str, Op)> {
         let (graph, ledger) = (self.graph(), self.ledger());
-        let of_hub = |&op: &Op| match graph.piece(op).effect() {
-            Effect::Edit(Edit::Set { setting: Setting::Hub(address, is_listed), .. }) => {
-                Some((&**address, op, *is_listed))
-            }
-            _ => None,
-        };
+        let of_hub =
+            |&op: &Op| self.hub_of(op).map(|(address, is_listed)| (address, op, is_listed));
         let edits = || self.dossier.catalogue.admin_settings.iter().filter_map(of_hub);
         let dropped = BTreeSet::from_iter(edits().filter(|it| !it.2).map(|it| it.0));
         let kept = edits().filter(|it| !dropped.contains(it.0));
@@ -128,6 +136,27 @@ impl<'a> View<'a> {
     fn appointments_of(&self, who: Key) -> impl Iterator<Item = Entry> {
         let seats = self.ledger().seats_of(who).iter().filter(|it| it.role == Role::Admin);
         seats.map(|it| it.grant).filter(|&it| self.ledger().is_grant(it))
+    }
+}
+
+impl Dossier {
+    /// Has every pack that is made from this copy leave out the addresses of hubs, as evidence must.
+    pub fn withhold_hubs(&mut self) {
+        self.graph.withholds_hubs = true;
+    }
+
+    /// Whether it was made from such packs, and so could not tell a member where the hubs are.
+    pub fn lacks_hubs(&self) -> bool {
+        let is_withheld =
+            |&op: &Op| matches!(setting_of(self.graph(), op), Some(Setting::WithheldHub(_)));
+        self.catalogue.admin_settings.iter().any(is_withheld)
+    }
+}
+
+fn setting_of(graph: &Graph, op: Op) -> Option<&Setting> {
+    match graph.piece(op).effect() {
+        Effect::Edit(Edit::Set { setting, .. }) => Some(setting),
+        _ => None,
     }
 }
 

@@ -122,11 +122,14 @@ pub struct Graph {
     pub(crate) proofs: OrdMap<Op, Proof>,
     /// Lengths at which every tip has a proof, never more than one pack's work apart.
     pub(crate) seams: Vec<Op>,
+    /// Whether its packs leave out the addresses of hubs.
+    pub(crate) withholds_hubs: bool,
 }
 
 impl Graph {
     pub(crate) fn new(dossier: OpId) -> Self {
         Self {
+            withholds_hubs: false,
             end: Op(0),
             checkpoints: checkpoints::Checkpoints::default(),
             runs: Paged::default(),

@@ -19,6 +19,10 @@ impl LinkWriter for ById<'_> {
         self.op(op, out);
         out.put_number(char - chars.start);
     }
+
+    fn withholds_hubs(&self) -> bool {
+        true
+    }
 }
 
 /// Collects links instead of writing them.
@@ -201,6 +205,9 @@ impl Graph {
         match *setting {
             Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
             Setting::RemovalLost(..) => Ok(()),
+            Setting::WithheldHub(_) | Setting::ExposedHub(..) | Setting::ExposedHubOnLink(..) => {
+                Ok(())
+            }
             Setting::MovedFrom(_) | Setting::Waived(..) | Setting::HubOnLink(..) => Ok(()),
             Setting::Transcribed(ref record) => require(
                 record.size_bytes() <= limits::TRANSCRIPTION_BYTES,

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::{Attachment, Format, Key, OpId, Transcription};
+use super::{Attachment, Format, Key, OpId, Transcription, WithheldHub, hub};
 use crate::{
     Malformed, Refusal,
     codec::{Put, Reader},
@@ -84,6 +84,12 @@ pub enum Setting {
     /// Whether the link with which this person is let in names the hub with this address. An admin
     /// says so only where the link differs from the list.
     HubOnLink(Key, String, bool),
+    /// Either of those two as evidence gives it, with the same id and no address.
+    WithheldHub(WithheldHub),
+    /// [`Setting::Hub`] as formats up to 7 signed it. Its id covers the address, which cannot be withheld.
+    ExposedHub(String, bool),
+    /// [`Setting::HubOnLink`], likewise.
+    ExposedHubOnLink(Key, String, bool),
     /// The document that this person's large change has reached, or none once it is finished.
     Unfinished(Key, Option<Op>),
     /// Whether a version has this name. That version is the history of the edit that says so.
@@ -238,6 +244,11 @@ pub type Fingerprint = [u8; 8];
 pub(crate) trait LinkWriter {
     fn op(&mut self, op: Op, out: &mut Vec<u8>);
     fn char(&mut self, char: Char, out: &mut Vec<u8>);
+
+    /// Whether a hub's address is written as its hash alone.
+    fn withholds_hubs(&self) -> bool {
+        false
+    }
 }
 
 /// The way back from a [`LinkWriter`].
@@ -382,7 +393,12 @@ impl Edit {
             | Self::Set { setting: Setting::Title(text), .. }
             | Self::Set { setting: Setting::PersonName(_, text), .. }
             | Self::Set {
-                setting: Setting::Hub(text, _) | Setting::HubOnLink(_, text, _), ..
+                setting:
+                    Setting::Hub(text, _)
+                    | Setting::HubOnLink(_, text, _)
+                    | Setting::ExposedHub(text, _)
+                    | Setting::ExposedHubOnLink(_, text, _),
+                ..
             }
             | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
             | Self::Set { setting: Setting::Version(text, _) | Setting::Remark(_, text), .. }
@@ -441,6 +457,9 @@ impl Setting {
             Self::PersonName(..)
                 | Self::Hub(..)
                 | Self::HubOnLink(..)
+                | Self::WithheldHub(_)
+                | Self::ExposedHub(..)
+                | Self::ExposedHubOnLink(..)
                 | Self::MovedTo(_)
                 | Self::Waived(..)
                 | Self::RemovalLost(..)
@@ -478,12 +497,15 @@ impl Setting {
                 links.op(*comment, out);
                 out.put_byte((*is_resolved).into());
             }
-            Self::Hub(address, is_listed) => {
+            Self::Hub(..) | Self::HubOnLink(..) | Self::WithheldHub(_) => {
+                self.encode_hub(links.withholds_hubs(), out);
+            }
+            Self::ExposedHub(address, is_listed) => {
                 out.put_byte(6);
                 out.put_bytes(address.as_bytes());
                 out.put_byte((*is_listed).into());
             }
-            Self::HubOnLink(who, address, is_named) => {
+            Self::ExposedHubOnLink(who, address, is_named) => {
                 out.put_byte(15);
                 out.put(&who.0);
                 out.put_bytes(address.as_bytes());
@@ -541,7 +563,7 @@ impl Setting {
             2 => Self::DocumentName(links.op(from)?, name(from)?),
             3 => Self::DocumentDeleted(links.op(from)?, from.flag()?),
             4 => Self::Resolved(links.op(from)?, from.flag()?),
-            6 => Self::Hub(name(from)?, from.flag()?),
+            6 => Self::ExposedHub(name(from)?, from.flag()?),
             7 => Self::MovedTo(from.option(OpId::decode)?),
             8 => Self::Unfinished(Key::decode(from)?, from.option(|from| links.op(from))?),
             10 => Self::Exhibit {
@@ -554,9 +576,10 @@ impl Setting {
             12 => Self::MovedFrom(OpId::decode(from)?),
             13 => Self::Waived(Key::decode(from)?, OpId::decode(from)?),
             14 => Self::Transcribed(Box::new(Transcription::decode(from)?)),
-            15 => Self::HubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
+            15 => Self::ExposedHubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
             16 => Self::ProvenVersion(name(from)?),
             20 => Self::RemovalLost(Key::decode(from)?, from.flag()?),
+            tag @ (hub::LISTING | hub::ON_LINK) => Self::decode_hub(tag, from)?,
             _ => return Err(Malformed::Unknown("setting").into()),
         })
     }
@@ -572,7 +595,7 @@ fn range(links: &mut impl LinkReader, from: &mut Reader) -> Result<Range<Char>, 
     Ok(start..start.saturating_add(from.number()?))
 }
 
-fn name(from: &mut Reader) -> Result<String, Malformed> {
+pub(super) fn name(from: &mut Reader) -> Result<String, Malformed> {
     from.text(limits::NAME_BYTES, "a name").map(String::from)
 }
 

@@ -3,6 +3,7 @@
 mod attachment;
 mod edit;
 mod format;
+mod hub;
 mod id;
 mod permission;
 mod signature;
@@ -12,6 +13,7 @@ pub use attachment::Attachment;
 pub use edit::{Anchor, Char, Claim, Edit, Fingerprint, Move, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};
+pub use hub::WithheldHub;
 pub use id::{Digest, Key, NotHex, OpId};
 pub use permission::{Action, Charter, Founding, Permission, Role};
 pub use signature::{Proof, Signature, Signer, verify, verify_all};

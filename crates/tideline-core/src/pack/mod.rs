@@ -156,6 +156,8 @@ pub struct Pack {
     typed: String,
     records: Vec<u8>,
     size_bytes: usize,
+    /// Whether it is refused if it brings a setting whose hub is withheld.
+    needs_hubs: bool,
 }
 
 impl Pack {
@@ -177,7 +179,14 @@ impl Pack {
             typed: from.text(work as usize, "the typed text")?.into(),
             records: from.rest().into(),
             size_bytes: bytes.len(),
+            needs_hubs: false,
         })
+    }
+
+    /// The same, to be refused if it brings a setting whose hub is withheld. A member's copy takes no
+    /// other, or a colleague could hide a hub from it, and so the removals that wait there.
+    pub fn with_hubs(self) -> Self {
+        Self { needs_hubs: true, ..self }
     }
 
     /// The fewest bytes that may carry this encoded pack over a network, however well it compresses.

@@ -70,6 +70,7 @@ impl Pack {
     ) -> Result<(), Refusal> {
         let mut reading = Reading {
             signed,
+            needs_hubs: self.needs_hubs,
             work_left: self.work,
             draft,
             lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
@@ -199,6 +200,7 @@ struct Reading<'a, 'b> {
     /// The authors and ids that the pack has signatures for, unless those are being ignored.
     signed: Option<&'a BTreeSet<(Key, OpId)>>,
     operations_left: usize,
+    needs_hubs: bool,
     work_left: u64,
 }
 
@@ -226,7 +228,14 @@ impl<'a> Reading<'a, '_> {
             _ => {
                 let edit = Edit::decode(&mut self.resolver(), from)?;
                 self.begin(1)?;
+                let end = self.draft.graph().end();
                 let op = self.draft.edit(links, &edit)?;
+                let is_withheld =
+                    matches!(edit, Edit::Set { setting: crate::Setting::WithheldHub(_), .. });
+                require(
+                    !(is_withheld && self.needs_hubs && op >= end),
+                    "it leaves out a hub's address, as evidence does, so a member must sync before reading it",
+                )?;
                 self.spend(self.draft.graph().piece(op).work())?;
                 op
             }

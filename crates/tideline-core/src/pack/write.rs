@@ -251,6 +251,10 @@ impl<'a> Writer<'a> {
 }
 
 impl LinkWriter for Writer<'_> {
+    fn withholds_hubs(&self) -> bool {
+        self.graph.withholds_hubs
+    }
+
     fn op(&mut self, op: Op, out: &mut Vec<u8>) {
         let (branch, seq) = self.graph.position(op);
         let lane =

@@ -18,6 +18,7 @@ impl OpenDossier {
     /// Reads a dossier's log. If it has none, this is the start of a first copy.
     pub(crate) fn load(peer: Peer, id: OpId) -> Result<Self, Error> {
         let start = Instant::now();
+        peer.home().finish_discarding(&id.0)?;
         let mut log = peer.home().log(&id.0)?;
         let records = peer.home().dossier_records(&id.0);
         let mut read = |mut loader: Loader| {

@@ -8,6 +8,7 @@ mod completeness;
 pub(crate) mod damage;
 pub(crate) mod delivery;
 pub(crate) mod disk;
+mod evidence;
 mod footing;
 pub(crate) mod former_hubs;
 mod gaps;

@@ -24,6 +24,10 @@ pub enum Decision {
     Used,
     /// Whoever made it is no longer an admin.
     Withdrawn,
+    /// The admin has taken the link back.
+    Cancelled,
+    /// The admin has refused this peer's key.
+    Refused,
     /// Its time is over. The admin has forgotten it, even if it was approved.
     Expired,
 }
@@ -47,6 +51,8 @@ impl Peer {
                 }
                 Some(Answer::Admitted { is_used: true, .. }) => return Decision::Used,
                 Some(Answer::Withdrawn) => return Decision::Withdrawn,
+                Some(Answer::Cancelled) => return Decision::Cancelled,
+                Some(Answer::Refused(who)) if who == self.key() => return Decision::Refused,
                 _ if is_full || decision == Decision::Crowded => decision = Decision::Crowded,
                 _ => decision = Decision::Pending,
             }

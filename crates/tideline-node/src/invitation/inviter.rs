@@ -37,8 +37,11 @@ pub struct Invitation {
     pub name: String,
     /// Who has asked to join with it. If there are several, the link has been passed on or stolen.
     pub requests: Vec<Key>,
-    /// The one of them for whom it was used. It is the user if restoring a backup has voided it.
+    /// The one of them for whom it was used. It is the user if it is withdrawn, or restoring a backup has voided it.
     pub approved: Option<Key>,
+    /// Those of them whom the user has refused, the latest last.
+    pub refused: Vec<Key>,
+    is_withdrawn: bool,
     /// The hubs that its link names. None is known of a link that an earlier build made.
     pub hubs: Vec<Hub>,
     /// Whether a hub has listed as many notes for it as it ever does.
@@ -65,6 +68,8 @@ impl Invitation {
             name: from.text(NAME_BYTES, "a name")?.into(),
             requests: from.list(SLOT_NOTES, "the requests", Key::decode)?,
             approved: from.option(Key::decode)?,
+            refused: Vec::new(),
+            is_withdrawn: false,
             hubs: Vec::new(),
             has_filled_slot: false,
             expires_at_s: from.number()?,
@@ -81,6 +86,22 @@ impl Invitation {
     fn decode_rest(&mut self, from: &mut Reader) {
         self.hubs = from.list(limits::HUBS, "a link", decode_hub).unwrap_or_default();
         self.has_filled_slot = from.flag().unwrap_or_default();
+    }
+
+    /// Appends what the user has turned down. That follows the rest of every invitation.
+    fn encode_refusals(&self, out: &mut Vec<u8>) {
+        out.put_list(&self.refused, |key, out| out.put(&key.0));
+        out.put_byte(self.is_withdrawn.into());
+    }
+
+    fn decode_refusals(&mut self, from: &mut Reader) {
+        self.refused = from.list(SLOT_NOTES, "the refusals", Key::decode).unwrap_or_default();
+        self.is_withdrawn = from.flag().unwrap_or_default();
+    }
+
+    /// Those who have asked, and have not been refused.
+    pub fn askers(&self) -> impl Iterator<Item = Key> {
+        self.requests.iter().copied().filter(|it| !self.refused.contains(it))
     }
 
     /// Whether so many have used its link that some may not be heard.
@@ -123,6 +144,8 @@ impl Peer {
             name,
             requests: Vec::new(),
             approved: None,
+            refused: Vec::new(),
+            is_withdrawn: false,
             hubs: ticket.hubs.clone(),
             has_filled_slot: false,
             expires_at_s,
@@ -154,9 +177,32 @@ impl Peer {
         let secret = invitation.secret;
         let claim = move |all: &mut Vec<Invitation>| {
             let found = all.iter_mut().find(|invitation| invitation.secret == secret);
-            found.is_some_and(|invitation| *invitation.approved.get_or_insert(who) == who)
+            found.is_some_and(|it| {
+                !it.refused.contains(&who) && *it.approved.get_or_insert(who) == who
+            })
         };
         self.revise_invitations(claim).await
+    }
+
+    /// Takes back the unused links to a dossier that were made for `name`, and says how many there were.
+    pub async fn withdraw_invitations(&self, dossier: OpId, name: String) -> Result<usize, Error> {
+        let me = self.key();
+        let withdraw = move |all: &mut Vec<Invitation>| {
+            let named = all.iter_mut().filter(|it| it.dossier == dossier && it.name == name);
+            let unused = named.filter(|it| it.approved.is_none());
+            unused.map(|it| (it.approved, it.is_withdrawn) = (Some(me), true)).count()
+        };
+        self.revise_invitations(withdraw).await
+    }
+
+    /// Refuses the requests of `who` to join a dossier, and says how many there were.
+    pub async fn refuse_requests(&self, dossier: OpId, who: Key) -> Result<usize, Error> {
+        let refuse = move |all: &mut Vec<Invitation>| {
+            let unused = all.iter_mut().filter(|it| it.dossier == dossier && it.approved.is_none());
+            let asked = unused.filter(|it| it.askers().any(|asker| asker == who));
+            asked.map(|it| it.refused.push(who)).count()
+        };
+        self.revise_invitations(refuse).await
     }
 
     /// Collects a dossier's requests from its hubs, and leaves the answers there.
@@ -219,6 +265,9 @@ impl Peer {
     /// What to tell `askers`. A member among them needs no approval: they may have been granted a
     /// role in another way, or be back with an empty disk.
     fn answer(&self, invitation: &Invitation, askers: &[Key]) -> Option<Answer> {
+        if invitation.is_withdrawn {
+            return Some(Answer::Cancelled);
+        }
         let summary = self.state().summary(invitation.dossier);
         let is_member = |key: &&Key| summary.as_ref().is_some_and(|it| it.members.contains(key));
         let is_powerless =
@@ -227,7 +276,13 @@ impl Peer {
         let approved = invitation.approved.filter(|key| !is_powerless || is_member(&key));
         match approved.or_else(|| askers.iter().rfind(is_member).copied()) {
             Some(member) => Some(Answer::Admitted { member, is_used: approved.is_some() }),
-            None => is_powerless.then_some(Answer::Withdrawn),
+            None if is_powerless => Some(Answer::Withdrawn),
+            None => invitation
+                .refused
+                .iter()
+                .rfind(|it| askers.contains(it))
+                .copied()
+                .map(Answer::Refused),
         }
     }
 
@@ -277,6 +332,7 @@ impl Peer {
                 from.list(usize::MAX, "invitations", Invitation::decode).unwrap_or_default();
             let (mut serial, anchored) = (from.number().unwrap_or(0), records.anchored_serial());
             before.iter_mut().for_each(|it| it.decode_rest(from));
+            before.iter_mut().for_each(|it| it.decode_refusals(from));
             let mut invitations = before.clone();
             invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
             let provenance = records.provenance();
@@ -291,6 +347,7 @@ impl Peer {
                 serial = serial.max(anchored).saturating_add(1);
                 bytes.put_number(serial);
                 invitations.iter().for_each(|it| it.encode_rest(&mut bytes));
+                invitations.iter().for_each(|it| it.encode_refusals(&mut bytes));
                 records.put(record::INVITATIONS, &bytes)?;
             }
             if invitations != before || !before.is_empty() && provenance != Provenance::Original {

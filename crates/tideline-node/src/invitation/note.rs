@@ -37,6 +37,10 @@ pub(super) enum Answer {
     },
     /// The inviter is no longer an admin, so can approve nobody.
     Withdrawn,
+    /// The inviter has taken the link back.
+    Cancelled,
+    /// The inviter will not approve this key. The link is still good for another.
+    Refused(Key),
 }
 
 /// What a hub, or the admin's peer, shows of one invitation.
@@ -65,6 +69,11 @@ impl Note {
                 bytes.put_byte(is_used.into());
             }
             Some(Answer::Withdrawn) => bytes.put_byte(2),
+            Some(Answer::Cancelled) => bytes.put_byte(3),
+            Some(Answer::Refused(who)) => {
+                bytes.put_byte(4);
+                bytes.put(&who.0);
+            }
         }
         let signature = signer.sign(&message(secret, &bytes));
         [&bytes[..], &signature].concat()
@@ -83,6 +92,8 @@ impl Note {
             0 => None,
             1 => Some(Answer::Admitted { member: Key::decode(&mut from)?, is_used: from.flag()? }),
             2 => Some(Answer::Withdrawn),
+            3 => Some(Answer::Cancelled),
+            4 => Some(Answer::Refused(Key::decode(&mut from)?)),
             _ => return Err(Malformed::Unknown("answer")),
         };
         from.finish().map(|()| Self { author, answer })

@@ -128,6 +128,10 @@ pub const DOUBTED_MAILBOX: Record = Record::cache("doubted-mailbox-");
 /// If lost: it passes for a first copy that is still arriving.
 pub const EXTRACT: Record = Record::durable("extract");
 
+/// Nothing. A copy that was made from evidence is to be emptied, to make way for a member's.
+/// If lost: that is asked for again.
+pub const DISCARDED: Record = Record::durable("discarded");
+
 /// The dossier from which the user chose to follow a move.
 /// If lost: until `follow` is run again, a removed mover is not trusted.
 pub const FOLLOWED_FROM: Record = Record::durable("followed-from").twice();

@@ -204,7 +204,7 @@ impl<D: Disk> Replica<D> {
             && authors_bytes <= limits::BARE_FRAME_BYTES
             && all_bytes <= limits::WAITING_BARE_BYTES
             && !self.bare.iter().any(|it| is_same(it) && worth(&it.bare) >= worth(bare));
-        let read = || Pack::decode(&bare.pack).ok()?.verify().ok();
+        let read = || Pack::decode(&bare.pack).ok()?.with_hubs().verify().ok();
         let Some(pack) = is_wanted.then(read).flatten() else { return false };
         let mut announced = Vec::from_iter(pack.permission_ids());
         if announced.iter().any(|&id| ledger.find(id).is_none()) {

@@ -68,7 +68,12 @@ pub(super) fn survey(
     let is_news = |piece: &Piece| match setting(piece) {
         Some(Setting::PersonName(who, _)) => then.person_name(*who).is_some(),
         Some(Setting::Title(_) | Setting::Resolved(..) | Setting::Version(..)) => true,
-        Some(Setting::ProvenVersion(_) | Setting::Hub(..) | Setting::MovedTo(_)) => true,
+        Some(
+            Setting::ProvenVersion(_)
+            | Setting::Hub(..)
+            | Setting::ExposedHub(..)
+            | Setting::MovedTo(_),
+        ) => true,
         _ => false,
     };
     let settings = then.edits_that_differ(now).into_iter().filter(is_news).map(|it| it.first());

@@ -148,6 +148,10 @@ pub async fn read_bundle(
         return Err(Kind::Invalid.because("that bundle is of another dossier", hint));
     }
     service.peer.expect(id);
+    if extent.is_complete() {
+        service.peer.discard_evidence(id).await?;
+    }
+    let is_outsiders = extent == Extent::Part && service.peer.with(id, takes_evidence).await?;
     // A whole copy passes each pack on as it is taken, so word of a removal in a later one must go first.
     if packs.len() > 1 && bundle::may_lack_notices(&bytes) {
         let whole = |open: &mut OpenDossier| open.is_complete().then(|| open.dossier().clone());
@@ -164,7 +168,8 @@ pub async fn read_bundle(
     let (mut is_whole, mut added) = (extent.is_complete() && !packs.is_empty(), 0);
     // A job for each pack, so that saves go on meanwhile.
     for pack in packs.into_iter().map(|pack| bytes.slice_ref(pack)) {
-        let (is_applied, new) = service.peer.with(id, move |open| take_in(open, &pack)).await??;
+        let (is_applied, new) =
+            service.peer.with(id, move |open| take_in(open, &pack, is_outsiders)).await??;
         is_whole &= is_applied;
         added += new;
     }
@@ -173,6 +178,14 @@ pub async fn read_bundle(
     let is_restoring = !service.peer.with(id, |open| open.is_complete()).await?;
     for packs in stranded.into_iter().filter(|it| is_restoring || it.by() == me) {
         packs.keep(&records)?;
+    let is_members = move |open: &mut OpenDossier| {
+        open.dossier().lacks_hubs() && open.dossier().graph().ledger().names(me)
+    };
+    if is_outsiders && service.peer.with(id, is_members).await? {
+        service.peer.discard_evidence(id).await?;
+        let cause =
+            "that file is evidence, which leaves out the hubs, so it cannot begin a member's copy";
+        return Err(Kind::Conflict.because(cause, "join or sync first, or read it in another home"));
     }
     let note_extract = move |open: &mut OpenDossier| {
         let (report, dossier) = (open.report(), open.dossier());
@@ -224,10 +237,21 @@ fn is_as_new_as(bundle: &[u8], tips: &[Name]) -> bool {
     tips.iter().all(|tip| file.graph().locate(tip).is_some())
 }
 
+/// Whether a copy is empty, or is nothing but what evidence has made it.
+fn takes_evidence(open: &mut OpenDossier) -> bool {
+    let (operations, report) = (open.dossier().graph().end().0, open.report());
+    let is_extract =
+        super::extract::is_extract(&open.records(), operations + report.set_aside as u32);
+    !report.complete
+        && report.damage.is_none()
+        && (operations == 0 || is_extract || open.dossier().lacks_hubs())
+}
+
 /// Says whether the pack was applied, rather than held, and how many operations were new.
-fn take_in(open: &mut OpenDossier, pack: &[u8]) -> Result<(bool, u32), Problem> {
+fn take_in(open: &mut OpenDossier, pack: &[u8], is_evidence: bool) -> Result<(bool, u32), Problem> {
     let before = open.dossier().graph().end();
-    let is_applied = open.import(pack).map_err(|error| match error {
+    let imported = if is_evidence { open.import_evidence(pack) } else { open.import(pack) };
+    let is_applied = imported.map_err(|error| match error {
         Error::Refused(refusal) => unsound(refusal),
         other => other.into(),
     })?;

@@ -197,9 +197,15 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         Setting::DocumentDeleted(op, false) => format!("brought back {}", document(*op)),
         Setting::Unfinished(_, Some(op)) => format!("began a large change to {}", document(*op)),
         Setting::Unfinished(_, None) => "marked a large change as finished".into(),
-        Setting::Hub(address, true) => format!("listed the hub at {}", hubs::place_of(address)),
-        Setting::Hub(address, false) => format!("removed the hub at {}", hubs::place_of(address)),
-        Setting::HubOnLink(who, address, is_named) => {
+        Setting::WithheldHub(_) => "changed a list of hubs, whose addresses this copy lacks".into(),
+        Setting::Hub(address, true) | Setting::ExposedHub(address, true) => {
+            format!("listed the hub at {}", hubs::place_of(address))
+        }
+        Setting::Hub(address, false) | Setting::ExposedHub(address, false) => {
+            format!("removed the hub at {}", hubs::place_of(address))
+        }
+        Setting::HubOnLink(who, address, is_named)
+        | Setting::ExposedHubOnLink(who, address, is_named) => {
             let verb = if *is_named { "names" } else { "does not name" };
             format!("noted that the link of {who:.8} {verb} the hub at {}", hubs::place_of(address))
         }

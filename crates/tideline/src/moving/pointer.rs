@@ -80,5 +80,6 @@ pub(super) fn is_work(piece: &Piece) -> bool {
             | Setting::Waived(..)
             | Setting::RemovalLost(..)
             | Setting::HubOnLink(..)
+            | Setting::ExposedHubOnLink(..)
     )
 }

@@ -112,7 +112,7 @@ pub async fn requests(service: &Service, dossier: &str) -> Result<JoinRequests, 
     let (waiting, inheritance) = (waiting(&invitations, standing), service.inheritance(id).await?);
     let describe = |(it, key)| JoinRequest::of(it, key, &copy, inheritance.as_ref());
     let unanswered =
-        invitations.iter().filter(|it| it.requests.is_empty() && it.approved.is_none());
+        invitations.iter().filter(|it| it.askers().next().is_none() && it.approved.is_none());
     // A link that junk has crowded may have no request on which to say so.
     let hidden = unanswered.clone().filter(|it| it.is_crowded()).map(|Invitation { name, .. }| {
         format!("The link for {name} is so crowded that a request may be left out, so make a new one.")
@@ -267,7 +267,7 @@ fn waiting(
     invitations: &[Invitation],
     standing: impl Fn(Key) -> Option<Standing>,
 ) -> impl Iterator<Item = (&Invitation, Key)> {
-    let requests = invitations.iter().flat_map(|it| it.requests.iter().map(move |&key| (it, key)));
+    let requests = invitations.iter().flat_map(|it| it.askers().map(move |key| (it, key)));
     requests.filter(move |&(invitation, key)| match invitation.approved {
         None => !matches!(standing(key), Some(Standing::Member(_))),
         Some(approved) => approved == key && standing(key).is_none(),
@@ -334,7 +334,7 @@ impl Service {
     }
 
     /// Exchanges notes with a dossier's hubs, if it has invitations.
-    async fn check_invitations(&self, id: OpId) -> Result<Checked, Problem> {
+    pub(super) async fn check_invitations(&self, id: OpId) -> Result<Checked, Problem> {
         if self.peer.invitations(id).await?.is_empty() || !self.reach_for_hubs(id).await? {
             return Ok(Checked::default());
         }

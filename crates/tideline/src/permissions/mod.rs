@@ -37,6 +37,7 @@ pub(crate) mod risks;
 pub(crate) mod showing;
 pub(crate) mod surroundings;
 pub(crate) mod unordered;
+pub(crate) mod turning_down;
 pub(crate) mod unsettled;
 pub(crate) mod voice;
 pub(crate) mod waivers;
@@ -64,5 +65,6 @@ pub use self::{
     people::{Members, People, Profile, WhichRoster, last_seen, members, people},
     risks::Risks,
     unordered::UnorderedAct,
+    turning_down::{Refuse, TurnedDown, Withdraw, refuse, withdraw},
     writing_anyway::{WritingAnyway, write_anyway},
 };

@@ -1,0 +1,89 @@
+//! Evidence leaves out the addresses of hubs, and no member's copy is ever without them.
+
+use anyhow::Result;
+use tideline_api::bundle::{Bundle, Extent};
+use tideline_core::{Pack, Setting};
+use tideline_harness::{Laptop, Sandbox};
+
+use crate::{colleague, copy_of, founder, refusal};
+
+const HUB: &str = "http://ann:secret@127.0.0.1:9/";
+
+/// Writes all that `laptop` holds to the file `evidence`, with its hubs withheld.
+fn write_withheld(sandbox: &Sandbox, laptop: &Laptop, extent: Extent) -> Result<Vec<Vec<u8>>> {
+    let mut copy = copy_of(sandbox, laptop)?;
+    copy.withhold_hubs();
+    let packs = copy.graph().packs(&mut Default::default(), &copy.graph().whole())?;
+    laptop.run("bundle write d whole")?;
+    let whole = std::fs::read(sandbox.path().join("whole"))?;
+    let slices = packs.iter().map(Vec::as_slice).collect();
+    let bytes = Bundle { extent, packs: slices, ..Bundle::decode(&whole)? }.encode();
+    assert!(!bytes.windows(6).any(|it| it == b"secret"));
+    std::fs::write(sandbox.path().join("evidence"), bytes)?;
+    Ok(packs)
+}
+
+#[test]
+fn a_reader_of_evidence_sees_the_same_state_and_learns_the_hubs_once_let_in() -> Result<()> {
+    for way in ["bundle", "ticket"] {
+        let sandbox = Sandbox::new()?;
+        let (mut ann, sam) = (founder(&sandbox)?, Laptop::new(&sandbox, "Sam")?);
+        ann.run(&format!("hubs d --add {HUB}"))?;
+        write_withheld(&sandbox, &ann, Extent::Part)?;
+        sam.run("verify evidence --allow-part")?;
+        sam.run("bundle read evidence")?;
+        assert_eq!(sam.field("status d", "digest")?, ann.field("status d", "digest")?);
+        assert!(!sam.json("hubs d")?.to_string().contains("secret"));
+
+        ann.up()?;
+        let ticket = ann.field(&format!("grant d {} --role editor", sam.key), "ticket")?;
+        match way {
+            "bundle" => sam.receive("d", &ann)?,
+            _ => sam.run(&format!("join {ticket}")).map(drop)?,
+        }
+        assert_eq!(sam.json("hubs d")?, ann.json("hubs d")?);
+        sam.run("edit d notes --at 0 --insert Mine")?;
+        assert!(sam.json("status d")?["damage"].is_null());
+    }
+    Ok(())
+}
+
+#[test]
+fn nobody_can_hide_a_hub_from_a_member() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let (ben, cat) = (colleague(&sandbox, &ann, "Ben", "editor")?, Laptop::new(&sandbox, "Cat")?);
+    ann.run(&format!("grant d {} --role editor", cat.key))?;
+    ann.run(&format!("hubs d --add {HUB}"))?;
+    for extent in [Extent::Whole, Extent::Part] {
+        let packs = write_withheld(&sandbox, &ann, extent)?;
+        for member in [&ben, &cat] {
+            let said = refusal(member, "bundle read evidence")?;
+            assert!(said.contains("leaves out"), "{said}");
+        }
+        let strict = Pack::decode(&packs[0])?.with_hubs().verify()?;
+        assert!(copy_of(&sandbox, &ben)?.stage(&strict).is_err());
+    }
+    for member in [&ben, &cat] {
+        member.receive("d", &ann)?;
+        member.run("bundle read evidence")?;
+        assert!(member.json("hubs d")?.to_string().contains("secret"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hub_that_an_earlier_release_listed_is_used_and_can_be_dropped() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    crate::write_unchecked(&sandbox, &ann, |dossier, signer| {
+        let edit = dossier.now().set(Setting::ExposedHub(HUB.into(), true));
+        let mut author = dossier.author(signer, 0);
+        author.edit(&edit)?;
+        author.seal()?.commit();
+        Ok(())
+    })?;
+    assert_eq!(ann.json("hubs d")?["hubs"][0], HUB);
+    assert!(ann.json(&format!("hubs d --remove {HUB}"))?["hubs"][0].is_null());
+    Ok(())
+}
