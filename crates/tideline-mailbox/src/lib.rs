@@ -44,6 +44,7 @@ mod testimony;
 mod uncollected;
 mod unheeded;
 mod visit;
+mod whereabouts;
 mod wipe;
 pub mod wire;
 
@@ -52,4 +53,5 @@ pub use reach::{Reach, Receipt, Shortfall};
 pub use sealer::{Draft, KeyDraft, Opened, Sealer};
 pub use uncollected::Uncollected;
 pub use visit::{Outcome, Step, Visit, VisitError};
+pub use whereabouts::Whereabouts;
 pub use wire::{Reply, Request};

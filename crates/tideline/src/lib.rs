@@ -43,6 +43,8 @@ mod taken_names;
 mod terms;
 mod timeline;
 pub mod vouching;
+mod unheard;
+mod vouching;
 
 pub use facade::{
     Changes, Dossier, DossierId, Key, OperationId, Peer, PeerAddress, Ticket, Update, errors,

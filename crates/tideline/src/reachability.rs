@@ -16,6 +16,12 @@ pub(crate) const PROXY_HINT: &str =
 pub struct HubStatus {
     /// Where it is.
     pub place: String,
+    /// The key that it proves, which its address begins with. A plain relay has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// Whether another listed hub answers in its place, as when it has been rebuilt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replaced: bool,
     /// Whether this peer is connected to it now.
     pub connected: bool,
     /// Why it cannot be reached, why its mailbox could not be used, or what may have been missed there.
@@ -108,6 +114,15 @@ impl Reachability<'_> {
         let proxy = self.peer.proxy_trouble(hub);
         let problem = match (&state, visit.and_then(|it| it.failure)) {
             _ if proxy.is_some() => proxy.map(|it| format!("{it}; {PROXY_HINT}")),
+        let is_successor = |(other, state): &(Hub, HubState)| {
+            *state == HubState::Connected
+                && other.key() != hub.key()
+                && other.place() == hub.place()
+        };
+        let is_replaced =
+            state != Some(HubState::Connected) && self.hubs_in_use().iter().any(is_successor);
+        let problem = match (&state, visit.and_then(|it| it.failure)) {
+            _ if is_replaced => Some("another hub now answers in its place, so an admin should remove this one".into()),
             (Some(HubState::Unreachable(_)), _) => Some(
                 "it cannot be reached, so work waits until it is back or a colleague is connected. \
                  If other sites work from here, tell whoever runs it"
@@ -128,6 +143,8 @@ impl Reachability<'_> {
             stand_ins: receipt.stand_ins.iter().map(person).collect(),
             receipt: deposits::receipt(self.view, &receipt),
             place: hub.place(),
+            key: hub.key().map(|it| Key(it).to_string()),
+            is_replaced,
             connected: state == Some(HubState::Connected),
             is_collected: state == Some(HubState::Connected)
                 && visit.is_some()

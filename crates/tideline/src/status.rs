@@ -77,6 +77,9 @@ pub struct Status {
     pub isolation: Option<Isolation>,
     /// The hubs that its admins have listed.
     pub hubs: Vec<HubStatus>,
+    /// Why colleagues may have done more than this copy knows of, unless all that could say has been asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// What needs attention.
     pub alerts: Vec<Alert>,
     /// Whether some kind of alert fills its share of that list. Any more appear as those are settled.
@@ -233,7 +236,7 @@ fn survey(
     alerts.extend(crate::sealing::alert(dossier, peer.home(), me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     let operations = view.graph().end().0 + report.set_aside as u32;
-    Status {
+    let status = Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
         operations,
         excluded: view.excluded_count() + report.set_aside,
@@ -267,9 +270,11 @@ fn survey(
         peers: report.peers.iter().map(|progress| partner(&view, &peer, progress)).collect(),
         isolation: report.peers.is_empty().then(|| network.isolation()),
         hubs: network.hubs(),
+        doubt: None,
         alerts,
         may_have_more_alerts: false,
-    }
+    };
+    Status { doubt: crate::unheard::doubt(&view, me, &status), ..status }
 }
 
 pub(crate) fn partner(view: &View, peer: &Peer, progress: &Progress) -> Partner {

@@ -14,6 +14,7 @@ import { holdSecret, signed, signedByKey, storeKey } from "./secret";
 import type { Kind, Pass, Problem as Refusal } from "./types";
 
 const RECONNECT_MS = 400;
+const LONGEST_REST_MS = 5000;
 
 /** Whether the peer has started again under this page, and waits for its passphrase. */
 export const isLockedAgain = signal(false);
@@ -262,10 +263,11 @@ export class Line<R extends Route<"get">> {
 
 /**
  * Makes `work` run one call at a time, with any number of calls meanwhile folded into one more. If
- * there is a pause between calls, it lasts at least as long as the work did.
+ * there is a pause between calls, it lasts as long as the shorter of the last two did, within limits.
+ * So work that is always slow leaves the peer time for the rest, and one stall delays nothing more.
  */
 export function coalesce(work: () => Promise<unknown>, pauseMs = 0): () => void {
-  let [isRunning, isWanted] = [false, false];
+  let [isRunning, isWanted, earlierMs] = [false, false, 0];
   return async () => {
     isWanted = true;
     if (isRunning) return;
@@ -274,7 +276,9 @@ export function coalesce(work: () => Promise<unknown>, pauseMs = 0): () => void 
       isWanted = false;
       const started = performance.now();
       await work().catch(console.warn);
-      const restMs = Math.max(pauseMs, performance.now() - started);
+      const tookMs = performance.now() - started;
+      const restMs = Math.max(pauseMs, Math.min(tookMs, earlierMs, LONGEST_REST_MS));
+      earlierMs = tookMs;
       if (pauseMs) await new Promise((wake) => setTimeout(wake, restMs));
     }
     isRunning = false;

@@ -30,6 +30,7 @@ import type {
 } from "./types";
 
 const STATUS_PAUSE_MS = 400;
+const STATUS_PATIENCE_MS = 3000;
 /** Finding what waits for review reads all the excluded work, so it is done less often. */
 const REVIEW_PAUSE_MS = 1000;
 /** Typing can change what any comment quotes, and they are all read together. */
@@ -78,6 +79,8 @@ export class Dossier {
   readonly excludedPassages = signal(0);
   private readonly limit = signal(LISTED_AT_FIRST);
   readonly isReachable = signal(true);
+  /** Whether the status is fresh. A peer that is paused closes no connection, and just says nothing. */
+  readonly isAnswering = signal(true);
   readonly failure = signal("");
   readonly notices = new Notices();
 
@@ -285,7 +288,9 @@ export class Dossier {
   private readonly readStatus = async (): Promise<void> => {
     const before = this.status.peek();
     // Typing waits for the first status, so that one does not wait for an old dossier to load.
-    this.status.value = await this.get("status", { digest: false, moves: !!before });
+    const overdue = setTimeout(() => (this.isAnswering.value = false), STATUS_PATIENCE_MS);
+    this.status.value = await this.get("status", { digest: false, moves: !!before }).finally(() => clearTimeout(overdue));
+    this.isAnswering.value = true;
     if (!before) this.refreshStatus();
     if (this.status.value.operations !== before?.operations) this.refreshReview();
     // Word of a grant or removal changes the list of people, though nothing has been applied.

@@ -5,6 +5,7 @@ import { closeDialog, openDialog } from "../parts/Dialog";
 import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
+import type { HubStatus } from "../peer/types";
 import type { Within } from "./Shell";
 
 /** The dossier's hubs. They are asked for again whenever its settings have been read afresh. */
@@ -15,6 +16,20 @@ export function useHubs(dossier: Dossier) {
 /** Where a hub is. The rest of its address is its key and its password. */
 function placeOf(hub: string): string {
   return hub.startsWith("hub") ? hub.slice(hub.indexOf("@") + 1).replaceAll(",", ", ") : hub;
+}
+
+function statusOf({ status }: Dossier, hub: string): HubStatus | undefined {
+  return status.value?.hubs.find(({ key, place }) => (key ? hub.includes(key) : hub === place));
+}
+
+/** Two hubs can have one place, when one has been rebuilt. */
+function describe(dossier: Dossier, hub: string): string {
+  return `${statusOf(dossier, hub)?.is_replaced ? "the old hub" : "the hub"} at ${placeOf(hub)}`;
+}
+
+function stateOf(hub?: HubStatus): string {
+  if (hub?.is_replaced) return "Gone: another hub now answers at this address";
+  return hub?.connected ? "Connected" : hub?.detail ? "Cannot be reached" : "Not connected";
 }
 
 export function Hubs({ dossier }: Within) {
@@ -40,10 +55,10 @@ export function Hubs({ dossier }: Within) {
       <ul class="rows" aria-label="Listed hubs">
         {value?.hubs.map((hub) => (
           <li key={hub}>
-            <div>{placeOf(hub)}</div>
+            <div>{placeOf(hub)}<small>{stateOf(statusOf(dossier, hub))}</small></div>
             {isAdmin && (
               <button
-                aria-label={`Remove the hub at ${placeOf(hub)}`}
+                aria-label={`Remove ${describe(dossier, hub)}`}
                 onClick={() => remove(hub, value.hubs.length === 1)}
               >
                 Remove…
@@ -87,7 +102,8 @@ function RemoveHub({ dossier, hub, isLast }: Within & { hub: string; isLast: boo
   return (
     <Form action="Remove the hub" submit={remove} cancel={closeDialog} isGrave>
       <p>
-        Each member stops using {placeOf(hub)} once they hear of this.{" "}
+        Each member stops using {describe(dossier, hub)} once they hear of this.{" "}
+{statusOf(dossier, hub)?.is_replaced ? "It is gone already, and the new hub at that address stays. " : statusOf(dossier, hub)?.connected && "It is working now. "}
         {isLast
           ? "It is the only hub, so colleagues on different networks will no longer reach each other."
           : "Anyone who has been away since the other hubs were added will need a fresh invitation."}

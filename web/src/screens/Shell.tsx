@@ -30,6 +30,8 @@ import { LockedAgain } from "./Sealing";
 
 /** So many are taken in at a glance. */
 const FEW_DOCUMENTS = 10;
+/** A hub that comes or goes is no event in the dossier, so the sidebar has to ask. */
+const HUBS_REVIEW_MS = 5000;
 
 export interface Within {
   dossier: Dossier;
@@ -42,6 +44,11 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const listening = dossier.status.value?.listening;
   const moved = dossier.status.value?.moved;
   useEffect(() => () => dossier.close(), []);
+  useEffect(() => {
+    const review = () => dossier.status.peek()?.hubs.length && !document.hidden && dossier.refreshStatus();
+    const timer = setInterval(review, HUBS_REVIEW_MS);
+    return () => clearInterval(timer);
+  }, []);
   useEffect(() => rescueUnsaved(dossier), []);
   useEffect(() => catchDroppedFiles(dossier), []);
   useEffect(() => listenForSwitcher(dossier), []);
@@ -143,7 +150,7 @@ function Pages({ dossier }: Within) {
       ? "stuck"
       : peers.length
         ? `${peers.length} connected`
-        : "offline";
+        : status?.hubs.some((hub) => hub.key && hub.connected && !hub.problem) ? "hub connected" : "offline";
   const unread = amountOf(dossier.unread.value);
   const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [

@@ -62,7 +62,7 @@ export function Sync({ dossier }: Within) {
         </p>
       )}
       {isReachable && <Absent dossier={dossier} peers={peers} />}
-      {isReachable && status.hubs.map((hub) => <AtHub key={hub.place} {...hub} />)}
+      {isReachable && status.hubs.map((hub) => <AtHub key={hub.key ?? hub.place} {...hub} />)}
       {isReachable && <Hubs dossier={dossier} />}
       <details>
         <summary>A colleague is online, but does not appear</summary>

@@ -6,7 +6,7 @@ import { Abridged } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
 import { useAction, useAnswer, useTicks } from "../parts/hooks";
 import { Name, Sentence } from "../parts/Name";
-import type { Events, Status, Unread as News, UnreadDocument } from "../peer/types";
+import type { Events, Unread as News, UnreadDocument } from "../peer/types";
 import { count, listOf, nameOf } from "../words";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
@@ -26,15 +26,11 @@ export function amountOf(news?: News | null): number {
   return news ? news.documents.length + LISTS.filter(([list]) => news[list].total).length : 0;
 }
 
-/** Why colleagues may have done more than this computer knows of, unless it has caught up with one. */
-function doubtOf(status: Status | null): string | undefined {
-  if (!status) return "This computer has not yet checked with your colleagues.";
-  const { complete, damage, held, peers, hubs, isolation } = status;
-  if (!complete || damage) return "Your copy of this dossier is not complete.";
-  if (held > 0 || peers.some(({ expected }) => expected > 0)) return "More work is still arriving.";
-  if (isolation?.cause === "alone" || peers.some(({ state }) => state === "in_sync")) return;
-  if (hubs.some(({ is_collected }) => is_collected)) return;
-  return "Nobody has been heard from just now, neither a colleague nor a hub.";
+/** Why colleagues may have done more than this page knows of. */
+function doubtOf({ isReachable, isAnswering, status }: Within["dossier"]): string | null | undefined {
+  if (!isReachable.value) return "Tideline is not running on this computer.";
+  if (!isAnswering.value) return "Tideline is not answering just now.";
+  return status.value ? status.value.doubt : "This computer has not yet checked with your colleagues.";
 }
 
 export function Unread({ dossier }: Within) {
@@ -51,9 +47,7 @@ export function Unread({ dossier }: Within) {
     });
   const documents = value?.documents ?? [];
   useEffect(() => void dossier.refreshStatus(), [useTicks(NETWORK_REVIEW_MS)]);
-  const doubt = dossier.isReachable.value
-    ? doubtOf(dossier.status.value)
-    : "Tideline is not running on this computer.";
+  const doubt = doubtOf(dossier);
   const latest = dossier.unread.value;
   const hasNews = value && latest && latest.version !== value.version && amountOf(latest) > 0;
   return (

@@ -93,6 +93,16 @@ fn is_visit_doubted(records: &Records, hub: Key) -> bool {
 }
 
 impl OpenDossier {
+    /// Where the user's edits have got to through the hubs that are in use, or were until lately.
+    pub fn whereabouts(&mut self) -> crate::Whereabouts {
+        let (records, mut all) = (self.records(), crate::Whereabouts::default());
+        for hub in self.peer.visited_hubs(self.dossier().id()).iter().filter_map(Hub::key) {
+            self.mailboxes.get(Key(hub), &records, &self.replica);
+        }
+        self.mailboxes.0.values().for_each(|it| it.add_whereabouts(&self.replica, &mut all));
+        all
+    }
+
     /// What is waiting at each of the dossier's hubs that has a mailbox.
     pub fn deposits(&mut self) -> Vec<Deposit> {
         let (id, records) = (self.dossier().id(), self.records());

@@ -1,8 +1,8 @@
 //! Who is known to hold an edit. This decides nothing, and errs toward saying too few.
 //!
-//! Someone holds an edit if their peer said so, or if they signed something that has it in its past.
-//! The second is worked out only for admins: it is their having seen it that an ordinary removal
-//! keeps. An admin's own edits reach only the text that they touch, so most receipts are of the first
+//! Someone holds an edit if their peer said so, directly or at a hub, or if they signed something that has it in its past.
+//! The second is worked out for each admin, since it is their having seen it that an ordinary removal
+//! keeps, and for the other members only together. An admin's own edits reach only the text that they touch, so most receipts are of the first
 //! kind, and the peer seeks out the admins after its user has typed.
 
 use std::{
@@ -16,6 +16,7 @@ use tideline_core::{
     codec::{Put, Reader},
     graph::{BranchId, Cut, Graph, Name},
 };
+use tideline_node::Whereabouts;
 use tideline_store::{Records, record};
 use utoipa::ToSchema;
 
@@ -32,14 +33,19 @@ pub struct Reach {
     awaited: usize,
     /// Whether it is at a hub for every other member to collect. That is not yet delivery.
     left_at_hub: bool,
+    /// Whether it was at a hub for some member when that was last visited.
+    sent_to_hub: bool,
 }
 
 pub(super) struct Receipts {
     me: Key,
     said: BTreeMap<Key, Cut>,
     built_on: BTreeMap<Key, Cut>,
-    /// What has been left at any hub.
+    /// All that any other member has built on.
+    built_on_by_any: Cut,
+    /// What has been left at any hub for everyone, and what has been sent to one for anyone.
     left: Cut,
+    sent: Cut,
     records: Records,
     /// It is read at the first update.
     record: Option<Vec<u8>>,
@@ -54,7 +60,9 @@ impl Receipts {
             me,
             said,
             built_on,
+            built_on_by_any: Cut::default(),
             left: Cut::default(),
+            sent: Cut::default(),
             records,
             record: None,
             unsaved_since: None,
@@ -73,7 +81,13 @@ impl Receipts {
         }
     }
 
-    pub fn update(&mut self, dossier: &Dossier, holdings: &[(Key, Cut)], at_hubs: &[Cut]) {
+    pub fn update(
+        &mut self,
+        dossier: &Dossier,
+        holdings: &[(Key, Cut)],
+        at_hubs: &[Cut],
+        whereabouts: &Whereabouts,
+    ) {
         self.left = Cut::default();
         at_hubs.iter().for_each(|left| self.left.merge(left));
         if self.record.is_none() {
@@ -84,6 +98,10 @@ impl Receipts {
         }
         let started = Instant::now();
         let graph = dossier.graph();
+        for &(key, op) in &whereabouts.reported {
+            self.said.entry(key).or_default().insert(graph, op);
+        }
+        self.sent = graph.cut_of(whereabouts.sent.iter().copied());
         let members = dossier.roster().members();
         for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != self.me) {
             let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(admin, log));
@@ -92,6 +110,13 @@ impl Receipts {
             if started.elapsed() > WALK_TIME {
                 break;
             }
+        }
+        if started.elapsed() <= WALK_TIME {
+            self.built_on.values().for_each(|it| self.built_on_by_any.merge(it));
+            let others = dossier.roster().members().filter(|&(key, _)| key != self.me);
+            let branches = others.flat_map(|(key, _)| graph.branches_of(key, Log::Edits));
+            graph
+                .add_history(&mut self.built_on_by_any, branches.map(|&it| graph.branch(it).tip()));
         }
         self.update_record(graph);
         if self.unsaved_since.is_some_and(|since| since.elapsed() >= SAVE_PAUSE) {
@@ -131,6 +156,8 @@ impl Receipts {
         Reckoner {
             graph: dossier.graph(),
             left: &self.left,
+            sent: &self.sent,
+            built_on_by_any: &self.built_on_by_any,
             others: others.collect(),
             ends: BTreeMap::new(),
         }
@@ -153,6 +180,8 @@ struct Colleague<'a> {
 pub(super) struct Reckoner<'a> {
     graph: &'a Graph,
     left: &'a Cut,
+    sent: &'a Cut,
+    built_on_by_any: &'a Cut,
     others: Vec<Colleague<'a>>,
     /// By branch: how much of it each member holds, and each admin, in ascending order.
     ends: BTreeMap<BranchId, [Vec<u32>; 2]>,
@@ -176,9 +205,11 @@ impl Reckoner<'_> {
         });
         let lacking = |ends: &[u32]| ends.partition_point(|&end| end <= seq);
         Reach {
-            holders: members.len() - lacking(members),
+            holders: (members.len() - lacking(members))
+                .max(usize::from(!members.is_empty() && seq < self.built_on_by_any.end(branch))),
             awaited: lacking(admins),
             left_at_hub: seq < self.left.end(branch),
+            sent_to_hub: seq < self.sent.end(branch),
         }
     }
 }
