@@ -66,6 +66,9 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Guiding trustees](guiding-trustees.md) | Each trustee asks for the same thing, and each screen says three things: what is so, what the button does, and whose step is next |
 | [Moving](moving.md) | Any admin can copy the work to a new dossier, nobody follows unasked, and work that missed the move is named |
 | [The command line](command-line.md) | Each command is a request to the local API, with or without a running peer |
+| [Cards](cards.md) | The engine words each situation and its steps once, and generated disputes hold them to what it would do |
+| [Letting a removed key back in](readmission.md) | One check on the grants of every plan |
+| [Evidence without passwords](withheld-hubs.md) | A listing's id covers only a hash of the hub's address, and no member takes it without the address |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Authors record what they had seen of a sentence, so every peer can ask whether anyone saw it as it reads |
 | [Moved lines](moved-lines.md) | A move of whole lines is noted, and one choice merges a colleague's changes into the copy word by word |

@@ -47,7 +47,9 @@ test("What changed names the hub that it could not ask", async ({ office }) => {
   await expect(page.getByRole("link", { name: "Sync" })).toContainText("hub connected");
 });
 
-test("work that has gone by a hub is not called only here once the hub stops", async ({ office }) => {
+test("work that has gone by a hub is not called only here once the hub stops", async ({
+  office,
+}) => {
   const hub = await startHub(office, "hub");
   const [ann, ben] = await apart(office, hub.address);
   const page = await office.open(ann);
@@ -87,7 +89,9 @@ test("a hub that is rebuilt in the same place is told from the dead one", async 
   await expect.poll(async () => (await office.ask(ann, "hubs")).hubs).toEqual([address]);
 });
 
-test("a paused program is not taken to have no news, and is asked at once afterwards", async ({ office }) => {
+test("a paused program is not taken to have no news, and is asked at once afterwards", async ({
+  office,
+}) => {
   const [ann, ben] = await office.found("Notes.", { Ben: "editor" });
   const page = await office.open(ann);
   await page.clock.install();

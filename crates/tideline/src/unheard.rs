@@ -2,7 +2,10 @@
 
 use tideline_core::{Key, View};
 
-use crate::{HubStatus, Status, status::SyncState};
+use crate::{
+    HubStatus,
+    status::{Status, SyncState},
+};
 
 /// Why colleagues may have done more than a copy with this `status` knows of, in sentences.
 pub(crate) fn doubt(view: &View, me: Key, status: &Status) -> Option<String> {

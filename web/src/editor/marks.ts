@@ -55,8 +55,9 @@ export const layers = [
 export function describeReach({ holders, awaited, left_at_hub, sent_to_hub }: Reach): string {
   const unheld = left_at_hub
     ? "left at a hub, and no colleague is known to hold it"
-    : sent_to_hub ? "sent to a hub, but not every colleague may get it there"
-: "only on this computer";
+    : sent_to_hub
+      ? "sent to a hub, but not every colleague may get it there"
+      : "only on this computer";
   const held = holders ? `held by ${count(holders, "colleague")}` : unheld;
   const admins = awaited === 1 ? "1 more admin has" : `${awaited} more admins have`;
   return awaited ? `${held} · provisional until ${admins} seen it` : held;

@@ -289,7 +289,9 @@ export class Dossier {
     const before = this.status.peek();
     // Typing waits for the first status, so that one does not wait for an old dossier to load.
     const overdue = setTimeout(() => (this.isAnswering.value = false), STATUS_PATIENCE_MS);
-    this.status.value = await this.get("status", { digest: false, moves: !!before }).finally(() => clearTimeout(overdue));
+    this.status.value = await this.get("status", { digest: false, moves: !!before }).finally(() =>
+      clearTimeout(overdue),
+    );
     this.isAnswering.value = true;
     if (!before) this.refreshStatus();
     if (this.status.value.operations !== before?.operations) this.refreshReview();

@@ -55,7 +55,10 @@ export function Hubs({ dossier }: Within) {
       <ul class="rows" aria-label="Listed hubs">
         {value?.hubs.map((hub) => (
           <li key={hub}>
-            <div>{placeOf(hub)}<small>{stateOf(statusOf(dossier, hub))}</small></div>
+            <div>
+              {placeOf(hub)}
+              <small>{stateOf(statusOf(dossier, hub))}</small>
+            </div>
             {isAdmin && (
               <button
                 aria-label={`Remove ${describe(dossier, hub)}`}
@@ -103,7 +106,9 @@ function RemoveHub({ dossier, hub, isLast }: Within & { hub: string; isLast: boo
     <Form action="Remove the hub" submit={remove} cancel={closeDialog} isGrave>
       <p>
         Each member stops using {describe(dossier, hub)} once they hear of this.{" "}
-{statusOf(dossier, hub)?.is_replaced ? "It is gone already, and the new hub at that address stays. " : statusOf(dossier, hub)?.connected && "It is working now. "}
+        {statusOf(dossier, hub)?.is_replaced
+          ? "It is gone already, and the new hub at that address stays. "
+          : statusOf(dossier, hub)?.connected && "It is working now. "}
         {isLast
           ? "It is the only hub, so colleagues on different networks will no longer reach each other."
           : "Anyone who has been away since the other hubs were added will need a fresh invitation."}

@@ -94,15 +94,19 @@ export function JoinRequests({ dossier }: Within) {
             Someone has used the link for <bdi>{request.name}</bdi>, and is waiting.
           </p>
           <div class="buttons">
-          <button onClick={() => approve(request)}>Check and approve…</button>
-          <button onClick={() => turnDown(() => dossier.post("refuse", { key: request.key }))}>Refuse</button>
-          {withdraw(request.name)}
+            <button onClick={() => approve(request)}>Check and approve…</button>
+            <button onClick={() => turnDown(() => dossier.post("refuse", { key: request.key }))}>
+              Refuse
+            </button>
+            {withdraw(request.name)}
           </div>
         </div>
       ))}
       {[...new Set(value?.unanswered)].map((name) => (
         <div key={name} class="attention">
-          <p class="soft">Not yet used: the link for <bdi>{name}</bdi>.</p>
+          <p class="soft">
+            Not yet used: the link for <bdi>{name}</bdi>.
+          </p>
           {withdraw(name)}
         </div>
       ))}

@@ -45,7 +45,8 @@ export function Shell({ id, me }: { id: string; me: string }) {
   const moved = dossier.status.value?.moved;
   useEffect(() => () => dossier.close(), []);
   useEffect(() => {
-    const review = () => dossier.status.peek()?.hubs.length && !document.hidden && dossier.refreshStatus();
+    const review = () =>
+      dossier.status.peek()?.hubs.length && !document.hidden && dossier.refreshStatus();
     const timer = setInterval(review, HUBS_REVIEW_MS);
     return () => clearInterval(timer);
   }, []);
@@ -150,7 +151,9 @@ function Pages({ dossier }: Within) {
       ? "stuck"
       : peers.length
         ? `${peers.length} connected`
-        : status?.hubs.some((hub) => hub.key && hub.connected && !hub.problem) ? "hub connected" : "offline";
+        : status?.hubs.some((hub) => hub.key && hub.connected && !hub.problem)
+          ? "hub connected"
+          : "offline";
   const unread = amountOf(dossier.unread.value);
   const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [

@@ -27,10 +27,16 @@ export function amountOf(news?: News | null): number {
 }
 
 /** Why colleagues may have done more than this page knows of. */
-function doubtOf({ isReachable, isAnswering, status }: Within["dossier"]): string | null | undefined {
+function doubtOf({
+  isReachable,
+  isAnswering,
+  status,
+}: Within["dossier"]): string | null | undefined {
   if (!isReachable.value) return "Tideline is not running on this computer.";
   if (!isAnswering.value) return "Tideline is not answering just now.";
-  return status.value ? status.value.doubt : "This computer has not yet checked with your colleagues.";
+  return status.value
+    ? status.value.doubt
+    : "This computer has not yet checked with your colleagues.";
 }
 
 export function Unread({ dossier }: Within) {

@@ -354,3 +354,36 @@ fn an_older_record_of_invitations_that_is_put_back_alone_voids_its_links() -> Re
     assert!(!Joining::start(&mal, &link)?.succeeds()?);
     Ok(())
 }
+
+#[test]
+fn a_refusal_and_a_withdrawal_reach_those_who_wait_at_a_hub() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (hub, ann) = (HubProcess::start(&sandbox, "hub")?, founder(&sandbox)?);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let link = ann.field("invite d --role editor --name Dee", "link")?;
+    for name in ["Mal", "Dee"] {
+        let asker = Laptop::new(&sandbox, name)?;
+        let joining = Joining::start(&asker, &link)?;
+        assert_eq!(await_requests(&ann, 1)?[0]["key"], asker.key.as_str());
+        let answer =
+            if name == "Mal" { format!("refuse d {}", asker.key) } else { "withdraw d Dee".into() };
+        ann.run(&answer)?;
+        assert!(!joining.succeeds()?);
+        refusal(&ann, &format!("approve d {} --yes", asker.key))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_script_does_not_approve_a_removed_key_that_asks_under_another_name() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (hub, ann) = (HubProcess::start(&sandbox, "hub")?, founder(&sandbox)?);
+    ann.run(&format!("hubs d --add {}", hub.address()))?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    ann.run("revoke d Ben --yes")?;
+    let _joining = Joining::start(&ben, &ann.field("invite d --role editor --name Dora", "link")?)?;
+    assert!(await_requests(&ann, 1)?[0]["caution"].to_string().contains("known here as “Ben”"));
+    ann.json(&format!("approve d {}", ben.key)).expect_err("nobody has seen the warning");
+    assert_eq!(crate::standing(&ann, &ben)?, "final");
+    Ok(())
+}

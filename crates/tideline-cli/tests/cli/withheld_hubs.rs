@@ -8,6 +8,7 @@ use tideline_harness::{Laptop, Sandbox};
 use crate::{colleague, copy_of, founder, refusal};
 
 const HUB: &str = "http://ann:secret@127.0.0.1:9/";
+const LAST_RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/exposed-hub");
 
 /// Writes all that `laptop` holds to the file `evidence`, with its hubs withheld.
 fn write_withheld(sandbox: &Sandbox, laptop: &Laptop, extent: Extent) -> Result<Vec<Vec<u8>>> {
@@ -73,9 +74,23 @@ fn nobody_can_hide_a_hub_from_a_member() -> Result<()> {
 }
 
 #[test]
-fn a_hub_that_an_earlier_release_listed_is_used_and_can_be_dropped() -> Result<()> {
+fn files_of_the_last_release_still_verify_and_open_with_their_hub() -> Result<()> {
+    for file in ["evidence", "bundle"] {
+        let sandbox = Sandbox::new()?;
+        let reader = Laptop::new(&sandbox, "Sam")?;
+        std::fs::copy(format!("{LAST_RELEASE}/{file}"), sandbox.path().join(file))?;
+        reader.run(&format!("verify {file}"))?;
+        reader.run(&format!("bundle read {file}"))?;
+        assert_eq!(reader.run("cat d notes")?.trim(), "As filed");
+        assert_eq!(reader.json("hubs d")?["hubs"][0], HUB);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_password_that_cannot_be_left_out_is_given_only_on_request() -> Result<()> {
     let sandbox = Sandbox::new()?;
-    let ann = founder(&sandbox)?;
+    let mut ann = founder(&sandbox)?;
     crate::write_unchecked(&sandbox, &ann, |dossier, signer| {
         let edit = dossier.now().set(Setting::ExposedHub(HUB.into(), true));
         let mut author = dossier.author(signer, 0);
@@ -83,7 +98,17 @@ fn a_hub_that_an_earlier_release_listed_is_used_and_can_be_dropped() -> Result<(
         author.seal()?.commit();
         Ok(())
     })?;
-    assert_eq!(ann.json("hubs d")?["hubs"][0], HUB);
-    assert!(ann.json(&format!("hubs d --remove {HUB}"))?["hubs"][0].is_null());
-    Ok(())
+    let version = crate::count(&ann, "operations")?;
+    ann.up()?;
+    let evidence = |query: &str| {
+        ann.process()?.api().get_bytes(&format!("/dossiers/d/evidence/{version}{query}"))
+    };
+    let complaint = format!("{:#}", evidence("").expect_err("it has the password"));
+    assert!(
+        complaint.contains("password of the hub") && !complaint.contains("secret"),
+        "{complaint}"
+    );
+    evidence("?with_hub_passwords=true")?;
+    ann.run(&format!("hubs d --remove {HUB} --add http://ann:other@127.0.0.1:9/"))?;
+    evidence("").map(drop)
 }

@@ -94,12 +94,12 @@ fn is_visit_doubted(records: &Records, hub: Key) -> bool {
 
 impl OpenDossier {
     /// Where the user's edits have got to through the hubs that are in use, or were until lately.
-    pub fn whereabouts(&mut self) -> crate::Whereabouts {
-        let (records, mut all) = (self.records(), crate::Whereabouts::default());
+    pub fn spread(&mut self) -> crate::Spread {
+        let (records, mut all) = (self.records(), crate::Spread::default());
         for hub in self.peer.visited_hubs(self.dossier().id()).iter().filter_map(Hub::key) {
             self.mailboxes.get(Key(hub), &records, &self.replica);
         }
-        self.mailboxes.0.values().for_each(|it| it.add_whereabouts(&self.replica, &mut all));
+        self.mailboxes.0.values().for_each(|it| it.add_spread(&self.replica, &mut all));
         all
     }
 

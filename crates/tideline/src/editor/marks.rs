@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tideline_core::{Char, Dossier, Key, Log, Op, graph::Cut};
-use tideline_node::Whereabouts;
+use tideline_node::Spread;
 use tideline_store::Records;
 use utoipa::ToSchema;
 
@@ -59,7 +59,7 @@ pub(super) struct Scene {
     pub holdings: Vec<(Key, Cut)>,
     /// What has been left at each hub.
     pub at_hubs: Vec<Cut>,
-    pub whereabouts: Whereabouts,
+    pub spread: Spread,
     pub cursors: Vec<Cursor>,
 }
 
@@ -84,10 +84,10 @@ impl Marker {
             has_new_comments,
             holdings,
             at_hubs,
-            whereabouts,
+            spread,
             cursors,
         } = scene;
-        self.receipts.update(&dossier, &holdings, &at_hubs, &whereabouts);
+        self.receipts.update(&dossier, &holdings, &at_hubs, &spread);
         if has_new_comments {
             self.threads = open_threads(&dossier, root);
         }

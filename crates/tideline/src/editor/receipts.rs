@@ -16,7 +16,7 @@ use tideline_core::{
     codec::{Put, Reader},
     graph::{BranchId, Cut, Graph, Name},
 };
-use tideline_node::Whereabouts;
+use tideline_node::Spread;
 use tideline_store::{Records, record};
 use utoipa::ToSchema;
 
@@ -86,7 +86,7 @@ impl Receipts {
         dossier: &Dossier,
         holdings: &[(Key, Cut)],
         at_hubs: &[Cut],
-        whereabouts: &Whereabouts,
+        spread: &Spread,
     ) {
         self.left = Cut::default();
         at_hubs.iter().for_each(|left| self.left.merge(left));
@@ -98,10 +98,10 @@ impl Receipts {
         }
         let started = Instant::now();
         let graph = dossier.graph();
-        for &(key, op) in &whereabouts.reported {
+        for &(key, op) in &spread.reported {
             self.said.entry(key).or_default().insert(graph, op);
         }
-        self.sent = graph.cut_of(whereabouts.sent.iter().copied());
+        self.sent = graph.cut_of(spread.sent.iter().copied());
         let members = dossier.roster().members();
         for (admin, _) in members.filter(|&(key, role)| role == Role::Admin && key != self.me) {
             let logs = [Log::Edits, Log::Permissions].map(|log| graph.branches_of(admin, log));

@@ -507,7 +507,7 @@ impl Session {
             has_new_comments: std::mem::take(&mut self.has_new_comments),
             holdings: desk.open.holdings().map(|(key, held)| (key, held.clone())).collect(),
             at_hubs: desk.open.deposits().into_iter().filter_map(|it| it.left).collect(),
-            whereabouts: desk.open.whereabouts(),
+            spread: desk.open.spread(),
             cursors: self.company.cursors(desk.dossier(), self.document.root),
         }))
     }

@@ -7,7 +7,7 @@ use crate::Mailbox;
 
 /// The last edits, on each of the user's branches, that have left this computer by a hub.
 #[derive(Clone, Debug, Default)]
-pub struct Whereabouts {
+pub struct Spread {
     /// Those that a member has reported holding.
     pub reported: Vec<(Key, Op)>,
     /// Those that were there for at least one member at the last visit.
@@ -16,7 +16,7 @@ pub struct Whereabouts {
 
 impl Mailbox {
     /// Adds what this mailbox shows.
-    pub fn add_whereabouts<D: Disk>(&self, replica: &Replica<D>, to: &mut Whereabouts) {
+    pub fn add_spread<D: Disk>(&self, replica: &Replica<D>, to: &mut Spread) {
         let graph = replica.dossier().graph();
         for &branch in graph.branches_of(replica.owner(), Log::Edits) {
             let last = |cut: &Cut| cut.last(graph, branch);
