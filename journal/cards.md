@@ -6,7 +6,7 @@
 |---|---|
 | Mend each sentence | Leaves the kind |
 | Generate states in a browser | A state takes several seconds with real peers, so a run sees a few dozen |
-| **The engine deals a card: now, next and offers** | Chosen. The editor shows it as it is, and `status` prints its offers. 480 generated disputes, each played to its end, take about 20 s |
+| **The engine deals a card: now, next and offers** | Chosen. The editor shows it as it is, and `status` prints its offers. 480 generated disputes, each played to its end, take 10 s |
 
 The command line keeps its own `message` and `hint`, which scripts read. Previews are still worded in the editor, from clauses that the engine gives.
 

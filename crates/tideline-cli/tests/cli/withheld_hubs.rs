@@ -7,7 +7,9 @@ use tideline_harness::{Laptop, Sandbox};
 
 use crate::{colleague, copy_of, founder, refusal};
 
-const HUB: &str = "http://ann:secret@127.0.0.1:9/";
+/// A hub that no longer exists, and the password in its address.
+const HUB: &str = "hub34fb7f8e6295203b725203efbe01428e4f0f9300536408d653d9f44da33720a8629a6b7c22b105236efc3633fa301097fe2b6@127.0.0.1:9";
+const PASSWORD: &str = "29a6b7c22b105236efc3633fa301097f";
 const LAST_RELEASE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/exposed-hub");
 
 /// Writes all that `laptop` holds to the file `evidence`, with its hubs withheld.
@@ -17,9 +19,10 @@ fn write_withheld(sandbox: &Sandbox, laptop: &Laptop, extent: Extent) -> Result<
     let packs = copy.graph().packs(&mut Default::default(), &copy.graph().whole())?;
     laptop.run("bundle write d whole")?;
     let whole = std::fs::read(sandbox.path().join("whole"))?;
+    std::fs::remove_file(sandbox.path().join("whole"))?;
     let slices = packs.iter().map(Vec::as_slice).collect();
     let bytes = Bundle { extent, packs: slices, ..Bundle::decode(&whole)? }.encode();
-    assert!(!bytes.windows(6).any(|it| it == b"secret"));
+    assert!(!bytes.windows(PASSWORD.len()).any(|it| it == PASSWORD.as_bytes()));
     std::fs::write(sandbox.path().join("evidence"), bytes)?;
     Ok(packs)
 }
@@ -34,7 +37,7 @@ fn a_reader_of_evidence_sees_the_same_state_and_learns_the_hubs_once_let_in() ->
         sam.run("verify evidence --allow-part")?;
         sam.run("bundle read evidence")?;
         assert_eq!(sam.field("status d", "digest")?, ann.field("status d", "digest")?);
-        assert!(!sam.json("hubs d")?.to_string().contains("secret"));
+        assert!(!sam.json("hubs d")?.to_string().contains(PASSWORD));
 
         ann.up()?;
         let ticket = ann.field(&format!("grant d {} --role editor", sam.key), "ticket")?;
@@ -68,7 +71,7 @@ fn nobody_can_hide_a_hub_from_a_member() -> Result<()> {
     for member in [&ben, &cat] {
         member.receive("d", &ann)?;
         member.run("bundle read evidence")?;
-        assert!(member.json("hubs d")?.to_string().contains("secret"));
+        assert!(member.json("hubs d")?.to_string().contains(PASSWORD));
     }
     Ok(())
 }
@@ -105,10 +108,10 @@ fn a_password_that_cannot_be_left_out_is_given_only_on_request() -> Result<()> {
     };
     let complaint = format!("{:#}", evidence("").expect_err("it has the password"));
     assert!(
-        complaint.contains("password of the hub") && !complaint.contains("secret"),
+        complaint.contains("password of the hub") && !complaint.contains(PASSWORD),
         "{complaint}"
     );
     evidence("?with_hub_passwords=true")?;
-    ann.run(&format!("hubs d --remove {HUB} --add http://ann:other@127.0.0.1:9/"))?;
+    ann.run(&format!("hubs d --remove {HUB} --add http://127.0.0.1:9/"))?;
     evidence("").map(drop)
 }
