@@ -2,6 +2,7 @@
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
+import { readdirSync, rmSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { expect } from "@playwright/test";
 import { photograph } from "./support/council";
@@ -12,12 +13,17 @@ import { lastingPort } from "./support/port";
 const running = new Set<ChildProcess>();
 test.afterEach(() => Promise.all([...running].map(stop)));
 
-async function startHub(office: Office, home: string, port = 0) {
-  const addresses = ["--listen", `127.0.0.1:${port}`, "--metrics", "127.0.0.1:0"];
+async function startHub(office: Office, home: string, listen = "127.0.0.1:0") {
+  const addresses = ["--listen", listen, "--metrics", "127.0.0.1:0"];
   const process = spawn(TIDELINE, ["--home", `${office.folder}/${home}`, "hub", ...addresses]);
   running.add(process);
   const { hub } = JSON.parse((await once(createInterface(process.stdout), "line"))[0]);
   return { process, address: hub as string };
+}
+
+/** A hub needs its port for UDP too, which `lastingPort` holds on the usual address. */
+async function lastingPlace() {
+  return `127.0.0.2:${await lastingPort()}`;
 }
 
 async function stop(process: ChildProcess) {
@@ -66,24 +72,25 @@ test("work that has gone by a hub is not called only here once the hub stops", a
   await expect.poll(() => office.text(ann)).toContain("More.");
   await office.ask(ann, "sync", {});
   await stop(hub.process);
-  await expect.poll(async () => (await office.ask(ann, "status")).hubs[0].connected).toBe(false);
+  await expect(office.ask(ann, "sync", {})).rejects.toThrow();
   await page.reload();
   await expect(truth(page)).toContainText("sent to a hub");
 });
 
 test("a hub that is rebuilt in the same place is told from the dead one", async ({ office }) => {
-  const port = await lastingPort();
-  const old = await startHub(office, "old", port);
+  const place = await lastingPlace();
+  const old = await startHub(office, "old", place);
   const [ann] = await apart(office, old.address);
   await stop(old.process);
-  const { address } = await startHub(office, "new", port);
+  const { address } = await startHub(office, "new", place);
   await office.ask(ann, "hubs", { add: [address] });
+  await office.ask(ann, "sync", {});
   const page = await office.open(ann);
   await visit(page, "Sync");
   await expect(page.getByRole("list", { name: "Listed hubs" })).toContainText("Gone: another hub");
   await page.getByRole("list", { name: "Listed hubs" }).scrollIntoViewIfNeeded();
   await photograph(page);
-  await press(page, `Remove the old hub at 127.0.0.1:${port}`);
+  await press(page, `Remove the old hub at ${place}`);
   await expect(dialog(page)).toContainText("It is gone already");
   await press(page, "Remove the hub");
   await expect.poll(async () => (await office.ask(ann, "hubs")).hubs).toEqual([address]);
@@ -105,4 +112,29 @@ test("a paused program is not taken to have no news, and is asked at once afterw
   await expect(page.getByText("Nothing has changed")).toBeVisible();
   await office.insert(ben, 0, "New. ");
   await expect(page.getByText("More has arrived")).toBeVisible();
+});
+
+test("What changed says that a hub has lost its mailbox, until the colleague has been back", async ({
+  office,
+}) => {
+  const place = await lastingPlace();
+  const hub = await startHub(office, "hub", place);
+  const [ann, ben] = await apart(office, hub.address);
+  await office.insert(ben, 0, "New. ");
+  await office.ask(ben, "sync", {});
+  await Promise.all([ben.kill(), ann.kill(), stop(hub.process)]);
+  for (const name of readdirSync(`${office.folder}/hub`))
+    if (name.startsWith("mailboxes.db")) rmSync(`${office.folder}/hub/${name}`);
+  await startHub(office, "hub", place);
+  await ann.up();
+  await office.ask(ann, "sync", {});
+  const page = await office.open(ann);
+  await visit(page, "What changed");
+  await expect(
+    page.getByText("has lost what was left there, and has not heard from Ben"),
+  ).toBeVisible();
+  await ben.up();
+  for (const laptop of [ben, ann]) await office.ask(laptop, "sync", {});
+  await expect(page.getByText("More has arrived")).toBeVisible();
+  await expect(page.getByText("has lost what was left there")).toBeHidden();
 });

@@ -113,9 +113,7 @@ pub use network::{
     ticket::{BadTicket, Ticket, Whereabouts},
 };
 pub use peer::{Peer, unix_millis, unix_seconds};
-pub use tideline_mailbox::{Receipt, Shortfall, Uncollected};
-pub use tideline_mailbox::{Shortfall, Uncollected, Whereabouts};
-pub use tideline_mailbox::{Shortfall, Spread, Uncollected};
+pub use tideline_mailbox::{Receipt, Shortfall, Spread, Uncollected};
 pub use tideline_net::{BadHub, Hub, HubState, Traffic};
 pub use tideline_store::{Home, LockedHome};
 pub use tideline_sync::{

@@ -247,11 +247,11 @@ impl Home {
         }
         let mark = format!("{id}.{}.record", crate::record::DISCARDED);
         for folder in [DOSSIERS, RECORDS].map(|it| self.path.join(it)) {
-            for path in files::files_in(&folder).at(&folder)? {
-                let name = path.file_name().and_then(|it| it.to_str()).unwrap_or_default();
+            for path in folder.list().at(&folder)? {
+                let name = path.name().to_str().unwrap_or_default();
                 if name.starts_with(&id) && name != mark {
-                    std::fs::remove_file(&path).at(&path)?;
-                    files::sync_parent(&path).at(&path)?;
+                    path.remove().at(&path)?;
+                    path.sync_parent().at(&path)?;
                 }
             }
         }

@@ -274,7 +274,7 @@ fn survey(
         alerts,
         may_have_more_alerts: false,
     };
-    Status { doubt: crate::unheard::doubt(&view, me, &status), ..status }
+    Status { doubt: crate::unheard::doubt(&view, me, &status, &deposits), ..status }
 }
 
 pub(crate) fn partner(view: &View, peer: &Peer, progress: &Progress) -> Partner {

@@ -2,13 +2,15 @@
 
 use tideline_core::{Key, View};
 
+use tideline_node::Deposit;
+
 use crate::{
-    HubStatus,
+    HubStatus, Person, list,
     status::{Status, SyncState},
 };
 
 /// Why colleagues may have done more than a copy with this `status` knows of, in sentences.
-pub(crate) fn doubt(view: &View, me: Key, status: &Status) -> Option<String> {
+pub(crate) fn doubt(view: &View, me: Key, status: &Status, deposits: &[Deposit]) -> Option<String> {
     let Status { complete, damage, held, awaited, peers, hubs, .. } = status;
     if !complete || damage.is_some() {
         return Some("Your copy of this dossier is not complete.".into());
@@ -22,7 +24,24 @@ pub(crate) fn doubt(view: &View, me: Key, status: &Status) -> Option<String> {
         return Some("Nobody has been heard from just now, neither a colleague nor a hub.".into());
     }
     let lack = awaited.as_ref().map(|_| "Some work that is known to exist has yet to come.".into());
-    hubs.iter().filter_map(unasked).chain(lack).reduce(|all, one| format!("{all} {one}"))
+    let is_in_sync =
+        |who: &Person| peers.iter().any(|it| it.state == SyncState::InSync && it.person == *who);
+    let loss = |Deposit { hub, unheard_since_wipe, .. }: &Deposit| {
+        let people = unheard_since_wipe.iter().map(|&who| Person::of(view, who));
+        let names = Vec::from_iter(people.filter(|it| !is_in_sync(it)).map(|it| it.plain()));
+        (!names.is_empty()).then(|| {
+            format!(
+                "The hub at {} has lost what was left there, and has not heard from {} since.",
+                hub.place(),
+                list(&names, "or")
+            )
+        })
+    };
+    hubs.iter()
+        .filter_map(unasked)
+        .chain(deposits.iter().filter_map(loss))
+        .chain(lack)
+        .reduce(|all, one| format!("{all} {one}"))
 }
 
 /// Why work may be waiting at a hub. A plain relay keeps none.

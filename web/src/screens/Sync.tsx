@@ -3,7 +3,7 @@
 import { useEffect } from "preact/hooks";
 import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer, useTicks } from "../parts/hooks";
-import { Avatar, Name } from "../parts/Name";
+import { Avatar, Name, withoutKeys } from "../parts/Name";
 import { post } from "../peer/client";
 import type { HubStatus, Partner, Status } from "../peer/types";
 import { claimedTime, count } from "../words";
@@ -131,7 +131,7 @@ function Absent({ dossier, peers }: Within & { peers: Partner[] }) {
   );
 }
 
-function AtHub({ place, problem, detail, unposted, shortfall }: HubStatus) {
+function AtHub({ place, problem, detail, unposted, shortfall, receipt }: HubStatus) {
   if (problem)
     return (
       <p class="note warning" title={detail ?? undefined}>
@@ -143,7 +143,7 @@ function AtHub({ place, problem, detail, unposted, shortfall }: HubStatus) {
     <p class="soft">
       {unposted
         ? `${count(unposted, "edit")} not yet left at the hub at ${place}${shortfall ? `: ${shortfall}` : ""}.`
-        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away, except the files of exhibits: those can be fetched only while someone who holds them is online. That does not mean that colleagues have collected it.`}
+        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away, except the files of exhibits: those can be fetched only while someone who holds them is online. ${withoutKeys(receipt ?? "That does not mean that colleagues have collected it.")}`}
     </p>
   );
 }

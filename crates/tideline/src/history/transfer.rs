@@ -178,6 +178,7 @@ pub async fn read_bundle(
     let is_restoring = !service.peer.with(id, |open| open.is_complete()).await?;
     for packs in stranded.into_iter().filter(|it| is_restoring || it.by() == me) {
         packs.keep(&records)?;
+    }
     let is_members = move |open: &mut OpenDossier| {
         open.dossier().lacks_hubs() && open.dossier().graph().ledger().names(me)
     };

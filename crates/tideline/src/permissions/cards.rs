@@ -180,7 +180,11 @@ impl Voice<'_> {
         let is_senior = step.seniors.iter().any(|it| self.is_you(it));
         let (label, does) = match step.kind {
             StepKind::Move => {
-                return self.way_out(&now, "No vote of the trustees who remain can stop that");
+                let reason = match finality::is_deadlocked(self.view) {
+                    true => "Too few trustees are left to stop that by a vote",
+                    false => "Former trustees have enough votes between them to do that, and no new vote can stop them",
+                };
+                return self.way_out(&now, reason);
             }
             StepKind::Repair => (
                 "Repair",
