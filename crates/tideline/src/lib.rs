@@ -42,9 +42,8 @@ pub mod status;
 mod taken_names;
 mod terms;
 mod timeline;
-pub mod vouching;
 mod unheard;
-mod vouching;
+pub mod vouching;
 
 pub use facade::{
     Changes, Dossier, DossierId, Key, OperationId, Peer, PeerAddress, Ticket, Update, errors,

@@ -419,11 +419,12 @@ pub async fn sync(
     request: SyncWith,
 ) -> Result<Synced, Problem> {
     let id: OpId = service.find_or_await(dossier).await?;
+    if request.with.is_some() {
+        service.peer.discard_evidence(id).await?;
+    }
     let mut still_members = Vec::new();
     for who in &request.still_a_member {
         still_members.push(service.person_in(id, who).await?);
-    if request.with.is_some() {
-        service.peer.discard_evidence(id).await?;
     }
     let (rounds, is_welcome, mut caveats) = match &request.with {
         Some(with) => {

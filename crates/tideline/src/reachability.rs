@@ -112,8 +112,6 @@ impl Reachability<'_> {
         let deposit = self.deposits.iter().find(|it| it.hub == *hub);
         let visit = self.peer.last_visit(self.view.graph().ledger().dossier(), hub);
         let proxy = self.peer.proxy_trouble(hub);
-        let problem = match (&state, visit.and_then(|it| it.failure)) {
-            _ if proxy.is_some() => proxy.map(|it| format!("{it}; {PROXY_HINT}")),
         let is_successor = |(other, state): &(Hub, HubState)| {
             *state == HubState::Connected
                 && other.key() != hub.key()
@@ -122,6 +120,7 @@ impl Reachability<'_> {
         let is_replaced =
             state != Some(HubState::Connected) && self.hubs_in_use().iter().any(is_successor);
         let problem = match (&state, visit.and_then(|it| it.failure)) {
+            _ if proxy.is_some() => proxy.map(|it| format!("{it}; {PROXY_HINT}")),
             _ if is_replaced => Some("another hub now answers in its place, so an admin should remove this one".into()),
             (Some(HubState::Unreachable(_)), _) => Some(
                 "it cannot be reached, so work waits until it is back or a colleague is connected. \

@@ -148,7 +148,7 @@ function Pages({ dossier }: Within) {
   const connection = !dossier.isReachable.value
     ? "stopped"
     : isStuck
-      ? "stuck"
+      ? "stuck" : status?.listening ? "waiting"
       : peers.length
         ? `${peers.length} connected`
         : status?.hubs.some((hub) => hub.key && hub.connected && !hub.problem)

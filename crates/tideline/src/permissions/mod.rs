@@ -36,8 +36,8 @@ pub(crate) mod replacement;
 pub(crate) mod risks;
 pub(crate) mod showing;
 pub(crate) mod surroundings;
-pub(crate) mod unordered;
 pub(crate) mod turning_down;
+pub(crate) mod unordered;
 pub(crate) mod unsettled;
 pub(crate) mod voice;
 pub(crate) mod waivers;
@@ -64,7 +64,7 @@ pub use self::{
     next_step::{NextStep, StepKind},
     people::{Members, People, Profile, WhichRoster, last_seen, members, people},
     risks::Risks,
-    unordered::UnorderedAct,
     turning_down::{Refuse, TurnedDown, Withdraw, refuse, withdraw},
+    unordered::UnorderedAct,
     writing_anyway::{WritingAnyway, write_anyway},
 };
