@@ -148,12 +148,14 @@ function Pages({ dossier }: Within) {
   const connection = !dossier.isReachable.value
     ? "stopped"
     : isStuck
-      ? "stuck" : status?.listening ? "waiting"
-      : peers.length
-        ? `${peers.length} connected`
-        : status?.hubs.some((hub) => hub.key && hub.connected && !hub.problem)
-          ? "hub connected"
-          : "offline";
+      ? "stuck"
+      : status?.listening
+        ? "waiting"
+        : peers.length
+          ? `${peers.length} connected`
+          : status?.hubs.some((hub) => hub.key && hub.connected && !hub.problem)
+            ? "hub connected"
+            : "offline";
   const unread = amountOf(dossier.unread.value);
   const excluded = dossier.excludedPassages.value;
   const pages: [Page, string, string | false, boolean?][] = [
