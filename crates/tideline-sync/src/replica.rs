@@ -327,9 +327,6 @@ impl<D: Disk> Replica<D> {
     /// Takes a pack from the user, such as one from a bundle. Says whether it was applied, rather
     /// than held for want of an ancestor.
     pub fn import(&mut self, pack: &[u8], now: Millis) -> Result<bool, SaveError<D::Error>> {
-        let pack = Pack::decode(pack).map_err(Refusal::from)?.verify()?;
-        let (start, had_lost_own_work) =
-            (self.dossier.graph().end(), self.soundness.has_lost_work_of(self.owner()));
         self.import_decoded(Pack::decode(pack).map_err(Refusal::from)?.with_hubs(), now)
     }
 
@@ -344,6 +341,8 @@ impl<D: Disk> Replica<D> {
 
     fn import_decoded(&mut self, pack: Pack, now: Millis) -> Result<bool, SaveError<D::Error>> {
         let pack = pack.verify()?;
+        let (start, had_lost_own_work) =
+            (self.dossier.graph().end(), self.soundness.has_lost_work_of(self.owner()));
         match self.take(&pack, Origin::Trusted.into(), &|| false, now) {
             Ok(_) => {
                 if !had_lost_own_work {

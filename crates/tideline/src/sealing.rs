@@ -115,18 +115,16 @@ pub async fn assure(service: &Service, assurance: Assurance) -> Result<(), Probl
 pub(crate) fn alert(dossier: &Dossier, home: &Home, me: Key) -> Option<Alert> {
     let view = dossier.now();
     let is_due = home.records().contains(record::EARLIER_BACKUPS).ok()? && home.is_sealed().ok()?;
-    (is_due && view.roster().role(me).is_some()).then(|| Alert {
-        concern: Concern::EarlierBackups,
-        person: Person::of(&view, me),
-        message: "Backups of this computer from before it was last sealed hold your key. Whoever can \
+    (is_due && view.roster().role(me).is_some()).then(|| Alert::new(
+Concern::EarlierBackups,
+Person::of(&view, me),
+"Backups of this computer from before it was last sealed hold your key. Whoever can \
                   open one can still fetch new work as you."
             .into(),
-        hint: format!(
+format!(
             "If one may have got out, make a key in a new home, and have an admin run `tideline \
              replace-key {:.12} {me} NEW-KEY`. If none has, `tideline seal --dismiss` ends this alert.",
             dossier.id()
         ),
-        remedy: None,
-        step: None,
-    })
+))
 }

@@ -65,6 +65,8 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/entry", "reads no dossier"),
     ("/api/reentry", "reads no dossier"),
     ("/api/dossiers/{dossier}/approve", "needs an invitee, and is then a grant"),
+    ("/api/dossiers/{dossier}/refuse", "reads only this home's links"),
+    ("/api/dossiers/{dossier}/withdraw", "reads only this home's links"),
     ("/api/dossiers/{dossier}/sign", "needs an outline, so `consent` asks it"),
     ("/api/seal", "reads no dossier"),
     ("/api/unlock", "reads no dossier"),

@@ -7,12 +7,14 @@ import type { Card, Offer, Person } from "../peer/types";
 import { takeStep } from "./Act";
 import { giveRoleAfresh } from "./Invite";
 import { move } from "./Moving";
+import { confirmNoBackupGotOut } from "./Sealing";
 
 /** `person` is whom the card is about. */
 export function situationOf(dossier: Dossier, card: Card, person: Person): Situation {
   const take = ({ label, means }: Offer) => {
     if (means === "move") move(dossier);
     else if (means === "choose_role") giveRoleAfresh(dossier, person);
+    else if (means === "vouch_for_backups") confirmNoBackupGotOut(dossier);
     else takeStep(dossier, means.act, label);
   };
   return {

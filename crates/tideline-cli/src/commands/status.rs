@@ -133,7 +133,7 @@ fn alerts(status: &Status) -> Vec<String> {
             let command = match means {
                 Means::Act(act) => command_for(&dossier, act),
                 Means::Move => format!("tideline move {dossier}"),
-                Means::ChooseRole => return None,
+                Means::ChooseRole | Means::VouchForBackups => return None,
             };
             (Some(&command) != own.as_ref()).then(|| format!("  {label}: {command}"))
         };

@@ -49,6 +49,8 @@ pub enum Means {
     Move,
     /// By choosing a role to give the person whom the alert is about.
     ChooseRole,
+    /// By saying that no backup from before the last sealing has got out.
+    VouchForBackups,
 }
 
 impl Card {
@@ -138,6 +140,12 @@ impl Voice<'_> {
                 &format!("you decide whether {who} may read the text that it concerns"),
                 [offer(remedy, "Show the text", &format!("lets {who} read it and vote"))],
             ),
+            (Concern::EarlierBackups, _) => {
+                let (label, does) = ("None got out".into(), "ends this warning".into());
+                let next = "If one may have got out, start Tideline with a new home, and give its key to an admin, who replaces yours with it.";
+                let vouching = Offer { label, does, means: Means::VouchForBackups };
+                Card { next: next.into(), ..Card::quoting(alert, [Some(vouching)]) }
+            }
             (Concern::BarredKey, _) => self.barred(alert, key),
             (Concern::Suspended | Concern::ServedOnNotice, _) => self.half_arrived(alert),
             _ => Card::quoting(alert, [self.plain_offer(remedy, &who)]),
