@@ -996,6 +996,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/refuse": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Turns down a key that has asked to join. */
+        post: operations["refuse"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/repair": {
         parameters: {
             query?: never;
@@ -1459,6 +1476,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/withdraw": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Takes back the unused links that were made for someone. */
+        post: operations["withdraw"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/write-anyway": {
         parameters: {
             query?: never;
@@ -1778,7 +1812,7 @@ export interface components {
         };
         /** @description An act that is durable. */
         Acted: components["schemas"]["Signed"] & {
-            /** @description If it is a removal that was not previewed, what the signer should still see to, in sentences. */
+            /** @description If it was not previewed, what the signer should still see to, in sentences. */
             cautions?: string[];
             /** @description Whether that removal, though final, lapses if a senior removes its author before hearing of it. */
             may_lapse?: boolean;
@@ -1792,6 +1826,9 @@ export interface components {
         };
         /** @description Something that needs a person's attention. */
         Alert: {
+            behind?: components["schemas"]["Person"] | null;
+            /** @description The same in plain words, with every step that this peer's own person can take. */
+            card: components["schemas"]["Card"];
             /** @description What kind of thing. */
             concern: components["schemas"]["Concern"];
             /** @description What can be done, and by whom. */
@@ -1873,6 +1910,15 @@ export interface components {
             /** @description How many of the dossier's are held for want of an ancestor. */
             held: number;
         };
+        /** @description A situation in plain words, for one reader. */
+        Card: {
+            /** @description Whose step is next. */
+            next: string;
+            /** @description What is true now. */
+            now: string;
+            /** @description What the reader can do about it. */
+            offers: components["schemas"]["Offer"][];
+        };
         Challenge: {
             challenge: string;
         };
@@ -1912,6 +1958,8 @@ export interface components {
         Charter: {
             /** @description Who wrote it. */
             author: components["schemas"]["Person"];
+            /** @description What it would change, as a clause for this peer's person: "make Dee a trustee in place of Cat". */
+            change: string;
             /** @description Who has the last word under it, in words: "any 2 of Ann, Ben and Cat". */
             deciders: string;
             /** @description Those that it drops, in words. */
@@ -2091,6 +2139,8 @@ export interface components {
              *     those signed, or else nothing.
              */
             outline: string;
+            /** @description The removed keys that it would let back in only if `readmit` names each. */
+            readmitted: components["schemas"]["Person"][];
             /** @description Whom it revokes. Any work of theirs that has not reached this peer will be excluded too. */
             revoked: components["schemas"]["LastSeen"][];
             /** @description Whether that is a new charter, written because the rule forbids a vote for the motion itself. */
@@ -2205,6 +2255,7 @@ export interface components {
             kind: components["schemas"]["DeedKind"];
             /** @description The name that it gives. */
             name?: string | null;
+            overruled_by?: components["schemas"]["Overruling"] | null;
             role?: components["schemas"]["Role"] | null;
             /** @description Whether it stands. A charter or an endorsement is never excluded. */
             stands: boolean;
@@ -2681,6 +2732,10 @@ export interface components {
             holders?: components["schemas"]["Person"][];
             /** @description Whether this peer has looked there, and taken all that colleagues had left. */
             is_collected: boolean;
+            /** @description Whether another listed hub answers in its place, as when it has been rebuilt. */
+            is_replaced?: boolean;
+            /** @description The key that it proves, which its address begins with. A plain relay has none. */
+            key?: string | null;
             /** @description Where it is. */
             place: string;
             /** @description Why it cannot be reached, why its mailbox could not be used, or what may have been missed there. */
@@ -2946,6 +3001,11 @@ export interface components {
             /** @description Where the open comments of the document are, on screen or not. */
             threads: components["schemas"]["Commented"][];
         };
+        /** @description How an offer is taken. */
+        Means: {
+            /** @description By previewing this, and signing it. */
+            act: components["schemas"]["Intention"];
+        } | "move" | "choose_role" | "vouch_for_backups";
         /** @description The access roster, by key. It is the same on every peer that holds the same operations and notices. */
         Members: {
             /** @description The holders of open seats. */
@@ -3106,6 +3166,8 @@ export interface components {
             seniors: components["schemas"]["Person"][];
             /** @description The trustees who have voted already. */
             voted: components["schemas"]["Person"][];
+            /** @description All that as a clause for this peer's person: "Cat must vote too". */
+            words: string;
         };
         /** @description One message from the peer. */
         Notice: {
@@ -3142,6 +3204,15 @@ export interface components {
             /** @enum {string} */
             event: "sync";
         };
+        /** @description A step that the reader can take. */
+        Offer: {
+            /** @description What it does, in words that follow the label. */
+            does: string;
+            /** @description The words on its button. */
+            label: string;
+            /** @description How it is taken. */
+            means: components["schemas"]["Means"];
+        };
         /** @description How a file differs from this peer's own copy of its dossier. */
         Omissions: {
             /** @description How many other permission operations are here and not in the file. */
@@ -3156,6 +3227,11 @@ export interface components {
             /** @description How many edits it holds, if each is in this message or was saved before it. */
             edits?: number | null;
             name: string;
+        };
+        /** @description Whose authority made a revocation fall. */
+        Overruling: "trustees" | {
+            /** @description That of this admin, who is senior to its author. */
+            senior: components["schemas"]["Person"];
         };
         /** @description The name that this person goes by in dossiers that they make. */
         OwnName: {
@@ -3332,6 +3408,7 @@ export interface components {
         Profile: {
             /** @description Their key as words, to compare with what their own `tideline id` prints. */
             fingerprint: string;
+            former_role?: components["schemas"]["Role"] | null;
             /** @description Whether their endorsements are votes. */
             is_trustee: boolean;
             /** @description Whether this is their peer. */
@@ -3358,6 +3435,8 @@ export interface components {
         };
         /** @description A charter that awaits votes. */
         Proposal: {
+            /** @description All that in plain words. */
+            card: components["schemas"]["Card"];
             /** @description What it says. */
             charter: components["schemas"]["Charter"];
             /** @description Whether it would replace the charter in force, rather than follow it. */
@@ -3399,6 +3478,8 @@ export interface components {
             holders: number;
             /** @description Whether it is at a hub for every other member to collect. That is not yet delivery. */
             left_at_hub: boolean;
+            /** @description Whether it was at a hub for some member when that was last visited. */
+            sent_to_hub: boolean;
         };
         /** @description The key of a home, and what opens its disk, as words. */
         RecoveryPhrase: {
@@ -3421,6 +3502,11 @@ export interface components {
         Refreshed: {
             /** @description The keys of those with whom a sync finished in time. */
             synced_with: string[];
+        };
+        /** @description Turns down a key that has asked to join. Its link stays good for another. */
+        Refuse: {
+            /** @description The whole key. */
+            key: string;
         };
         Remark: {
             author: components["schemas"]["Person"];
@@ -3671,6 +3757,8 @@ export interface components {
             disk_full: boolean;
             /** @description The dossier's id. */
             dossier: string;
+            /** @description Why colleagues may have done more than this copy knows of, unless all that could say has been asked. */
+            doubt?: string | null;
             /** @description How many of those are excluded. */
             excluded: number;
             /** @description Whether it is instead just what an outsider has read from part of a history, such as evidence. */
@@ -3888,6 +3976,11 @@ export interface components {
             /** @description Its trustees. */
             trustees: string[];
         };
+        /** @description A withdrawal or refusal that is durable. */
+        TurnedDown: {
+            /** @description How many links it concerns. */
+            links: number;
+        };
         /** @description One keystroke or command. */
         Typed: {
             /** @description What to format, in the text after the steps. Later spans prevail. */
@@ -4081,6 +4174,11 @@ export interface components {
             /** @description Its key. */
             key: string;
         };
+        /** @description Takes back the unused links that were made for someone. */
+        Withdraw: {
+            /** @description The name on them. */
+            name: string;
+        };
         WordPart: {
             /** @description The key of whoever wrote it. */
             author: string;
@@ -4135,6 +4233,7 @@ export type Awaited = components['schemas']['Awaited'];
 export type Basis = components['schemas']['Basis'];
 export type BasisStretch = components['schemas']['BasisStretch'];
 export type BundleRead = components['schemas']['BundleRead'];
+export type Card = components['schemas']['Card'];
 export type Challenge = components['schemas']['Challenge'];
 export type ChallengeAnswer = components['schemas']['ChallengeAnswer'];
 export type Change = components['schemas']['Change'];
@@ -4225,6 +4324,7 @@ export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];
 export type MarkRead = components['schemas']['MarkRead'];
 export type Marks = components['schemas']['Marks'];
+export type Means = components['schemas']['Means'];
 export type Members = components['schemas']['Members'];
 export type Misplacement = components['schemas']['Misplacement'];
 export type Moment = components['schemas']['Moment'];
@@ -4238,8 +4338,10 @@ export type Naming = components['schemas']['Naming'];
 export type NewDossier = components['schemas']['NewDossier'];
 export type NextStep = components['schemas']['NextStep'];
 export type Notice = components['schemas']['Notice'];
+export type Offer = components['schemas']['Offer'];
 export type Omissions = components['schemas']['Omissions'];
 export type OutdatedCopy = components['schemas']['OutdatedCopy'];
+export type Overruling = components['schemas']['Overruling'];
 export type OwnName = components['schemas']['OwnName'];
 export type Partner = components['schemas']['Partner'];
 export type Pass = components['schemas']['Pass'];
@@ -4263,6 +4365,7 @@ export type Reach = components['schemas']['Reach'];
 export type RecoveryPhrase = components['schemas']['RecoveryPhrase'];
 export type Reformatted = components['schemas']['Reformatted'];
 export type Refreshed = components['schemas']['Refreshed'];
+export type Refuse = components['schemas']['Refuse'];
 export type Remark = components['schemas']['Remark'];
 export type Remnant = components['schemas']['Remnant'];
 export type Removal = components['schemas']['Removal'];
@@ -4299,6 +4402,7 @@ export type TextChange = components['schemas']['TextChange'];
 export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
 export type Trustees = components['schemas']['Trustees'];
+export type TurnedDown = components['schemas']['TurnedDown'];
 export type Typed = components['schemas']['Typed'];
 export type Unchoose = components['schemas']['Unchoose'];
 export type Unfinished = components['schemas']['Unfinished'];
@@ -4313,6 +4417,7 @@ export type Vote = components['schemas']['Vote'];
 export type VoteOut = components['schemas']['VoteOut'];
 export type Vouched = components['schemas']['Vouched'];
 export type Whereabouts = components['schemas']['Whereabouts'];
+export type Withdraw = components['schemas']['Withdraw'];
 export type WordPart = components['schemas']['WordPart'];
 export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
@@ -4952,6 +5057,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -5001,6 +5108,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -5166,6 +5275,8 @@ export interface operations {
             query?: {
                 /** @description Include the later edits without which the version cannot be proved here. */
                 with_later_edits?: boolean;
+                /** @description Make the file though it gives away a hub that is in use, which an earlier release listed. */
+                with_hub_passwords?: boolean;
             };
             header?: never;
             path: {
@@ -5661,6 +5772,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -6294,6 +6407,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -6411,6 +6526,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -6473,6 +6590,40 @@ export interface operations {
             };
         };
     };
+    refuse: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Refuse"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["TurnedDown"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     repair: {
         parameters: {
             query?: {
@@ -6490,6 +6641,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -6539,6 +6692,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -6652,6 +6807,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -6770,6 +6927,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -7435,6 +7594,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -7484,6 +7645,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path: {
@@ -7503,6 +7666,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Acted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    withdraw: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Withdraw"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["TurnedDown"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -7835,6 +8032,8 @@ export interface operations {
                 keep_acts?: string;
                 /** @description Those that came after it. */
                 drop_acts?: string;
+                /** @description The removed keys that a grant may let back in, though they were replaced or had another name, with commas between them. */
+                readmit?: string;
             };
             header?: never;
             path?: never;
