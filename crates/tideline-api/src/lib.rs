@@ -10,7 +10,7 @@
 //! | Modules | Are |
 //! |---|---|
 //! | `routes`, `failure`, `metrics` | The routes, how they fail, and how they are doing |
-//! | `server`, `lobby`, `guard`, `socket_owner`, `lsof` | The socket, and who may use it |
+//! | `server`, `lobby`, `guard` | The socket, and who may use it |
 //! | `assets`, `entry`, `reentry`, `unlocking`, `stamp`, `detour` | The editor's files, and letting a browser in |
 
 #[macro_use]
@@ -24,12 +24,10 @@ mod entry;
 mod failure;
 mod guard;
 mod lobby;
-mod lsof;
 mod metrics;
 mod reentry;
 mod routes;
 mod server;
-mod socket_owner;
 mod stamp;
 mod unlocking;
 

@@ -23,6 +23,7 @@ use axum::{
     serve::{IncomingStream, Listener},
 };
 use futures_util::FutureExt;
+use tideline_platform::socket_owner::{self, is_own_users};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
@@ -30,8 +31,6 @@ use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep_until},
 };
-
-use crate::{lsof, socket_owner::is_own_users};
 
 /// How many connections may be open that have not shown the token. A process may have as few as 256
 /// files, and a browser opens six connections for the editor's pages.
@@ -105,7 +104,12 @@ impl Connected<IncomingStream<'_, Lobby>> for Place {
 
 impl Lobby {
     pub fn for_editor(listener: TcpListener) -> Self {
-        Self { listener, may_ask: true, places: VecDeque::new(), likely_wait: lsof::likely_wait }
+        Self {
+            listener,
+            may_ask: true,
+            places: VecDeque::new(),
+            likely_wait: socket_owner::likely_wait,
+        }
     }
 
     /// Nobody is asked about here, so a slow system keeps nobody waiting.

@@ -14,8 +14,9 @@ use std::{
 };
 
 use tideline_api::Problem;
+use tideline_platform::signals::Stops;
 
-use crate::{files::file_problem, signals::Stops};
+use crate::files::file_problem;
 
 /// How the name of a draft begins, in a folder of exported text where it must not pass for a document.
 pub const HIDDEN_PREFIX: &str = ".tideline-draft-";
@@ -46,7 +47,7 @@ impl Leftovers {
     /// Makes ready to write drafts in `folder`.
     pub fn enter(&mut self, folder: &Path) -> Result<(), Problem> {
         if self.folders.is_empty() {
-            tokio::spawn(clear_up_on(Stops::unless_ignored()?));
+            tokio::spawn(clear_up_on(Stops::unless_ignored().map_err(Problem::unexpected)?));
         }
         if !self.folders.contains_key(folder) {
             let lock = clear_and_lock(folder)?.filter(|_| self.folders.len() < MOST_LOCKS);

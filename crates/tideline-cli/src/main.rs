@@ -14,7 +14,6 @@ mod home;
 mod leftovers;
 mod passphrase;
 mod piped;
-mod signals;
 mod spool;
 mod unseen;
 
@@ -30,7 +29,7 @@ const WORKER_THREADS: usize = 2;
 const BAD_USAGE: u8 = 2;
 
 fn main() -> ExitCode {
-    allocator::tune();
+    tideline_platform::memory::tune();
     // Each open dossier takes three files, and a Mac allows 256 until it is asked for more. If it
     // refuses, running out of them is reported as that.
     _ = rlimit::increase_nofile_limit(u64::MAX);

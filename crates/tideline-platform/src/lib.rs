@@ -9,9 +9,12 @@
 //! | [`mod@file`] | Reading at an offset, locks, and files with no name |
 //! | [`sqlite`] | How is SQLite kept to the path that it is given? |
 //! | [`process`] | Limits, pipes and starting again |
+//! | [`signals`] | How is a program asked to stop? |
+//! | [`socket_owner`] | Whose is a connection on loopback? |
+//! | [`memory`] | How is freed memory given back? |
 
 #[cfg(unix)]
 mod unix;
 
 #[cfg(unix)]
-pub use unix::{file, folder, identity, private, process, sqlite};
+pub use unix::{file, folder, identity, memory, private, process, signals, socket_owner, sqlite};

@@ -9,10 +9,11 @@ use std::{
 use serde::Serialize;
 use tideline_api::{Kind, Problem};
 use tideline_hub::{Config, Server, StartError};
+use tideline_platform::signals::Stops;
 use tideline_store::{Home, record};
 
 use super::{Outcome, up::start_logging};
-use crate::{arguments::Hub, console::Console, signals::Stops};
+use crate::{arguments::Hub, console::Console};
 
 /// A hotel may pass nothing but the first. Only a privileged user can bind it, hence the second.
 const USUAL_PORTS: [u16; 2] = [443, 7443];
@@ -33,7 +34,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, options: Hub, console: C
     }
     crate::home::unlock(home, passphrase, console).await?;
     start_logging();
-    let mut stops = Stops::of_service()?;
+    let mut stops = Stops::of_service().map_err(Problem::unexpected)?;
     let mut server = start(home, &options, console).await?;
     let metrics = serve_metrics(&mut server, options.metrics).await?;
     let (hub, listen) = (server.address().to_string(), server.listen_address());

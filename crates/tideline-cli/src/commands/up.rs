@@ -9,6 +9,7 @@ use std::{
 use serde::Serialize;
 use tideline_api::{Entry, Kind, Problem, Server, Service, keychain, parse_hub};
 use tideline_node::{Network, Peer};
+use tideline_platform::signals::Stops;
 use tideline_store::{Home, LockedHome};
 use tokio::time::sleep;
 use tracing_subscriber::{filter::Targets, prelude::*};
@@ -18,7 +19,6 @@ use crate::{
     arguments::Up,
     console::Console,
     home::{self, Turn},
-    signals::Stops,
 };
 
 /// Fixed ports keep tickets and bookmarks good from one day to the next.
@@ -82,7 +82,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     } else {
         turn
     };
-    let mut stops = Stops::of_service()?;
+    let mut stops = Stops::of_service().map_err(Problem::unexpected)?;
     let relay = up.relay.as_deref().map(parse_hub).transpose()?;
     let peer = Peer::open(turn)?;
     peer.tie_earlier_moves().await;

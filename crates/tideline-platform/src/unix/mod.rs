@@ -3,6 +3,10 @@
 pub mod file;
 pub mod folder;
 pub mod identity;
+mod lsof;
+pub mod memory;
 pub mod private;
 pub mod process;
+pub mod signals;
+pub mod socket_owner;
 pub mod sqlite;

@@ -1,10 +1,9 @@
 //! The signals that ask a program to stop: a shutdown, Ctrl-C, and the closing of its terminal.
 #![allow(unsafe_code, reason = "only libc can read and reset what a signal does")]
 
-use std::{future::poll_fn, task::Poll};
+use std::{future::poll_fn, io, task::Poll};
 
 use libc::c_int;
-use tideline_api::Problem;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 const STOPS: [Stop; 3] = [
@@ -17,6 +16,7 @@ const STOPS: [Stop; 3] = [
 #[derive(Clone, Copy)]
 pub struct Stop {
     number: c_int,
+    /// What it is called.
     pub name: &'static str,
 }
 
@@ -25,19 +25,19 @@ pub struct Stops(Vec<(Stop, Signal)>);
 
 impl Stops {
     /// Those that stop a peer or a hub: all, except a hangup under `nohup`.
-    pub fn of_service() -> Result<Self, Problem> {
+    pub fn of_service() -> io::Result<Self> {
         Self::listen(|stop| stop.number != libc::SIGHUP || !stop.is_ignored())
     }
 
     /// Those that would have ended this process.
-    pub fn unless_ignored() -> Result<Self, Problem> {
+    pub fn unless_ignored() -> io::Result<Self> {
         Self::listen(|stop| !stop.is_ignored())
     }
 
-    fn listen(is_wanted: fn(&Stop) -> bool) -> Result<Self, Problem> {
+    fn listen(is_wanted: fn(&Stop) -> bool) -> io::Result<Self> {
         let listen = |stop: Stop| signal(SignalKind::from_raw(stop.number)).map(|it| (stop, it));
         let all: Result<_, _> = STOPS.into_iter().filter(is_wanted).map(listen).collect();
-        all.map(Self).map_err(Problem::unexpected)
+        all.map(Self)
     }
 
     /// Waits for one of them.

@@ -7,7 +7,8 @@ use std::{
     time::Instant,
 };
 
-use crate::lsof;
+use super::lsof;
+pub use super::lsof::likely_wait;
 
 /// Where Linux lists its sockets.
 const TABLES: [&str; 2] = ["/proc/net/tcp", "/proc/net/tcp6"];
@@ -23,7 +24,7 @@ type Socket = ([SocketAddr; 2], Option<u32>);
 
 /// Whether the far end of a connection that this process accepted is its own user's. The connection
 /// was open at `asked`.
-pub(crate) fn is_own_users(near: SocketAddr, far: SocketAddr, asked: Instant) -> bool {
+pub fn is_own_users(near: SocketAddr, far: SocketAddr, asked: Instant) -> bool {
     let read = || TABLES.map(|path| fs::read_to_string(path).unwrap_or_default()).concat();
     is_own_users_by(read, || lsof::list(near.port(), asked), near, far)
 }

@@ -49,7 +49,7 @@ pub(crate) fn list(port: u16, asked: Instant) -> String {
 }
 
 /// How long an asking is likely to take: the rest of a run that has begun, and then its own.
-pub(crate) fn likely_wait() -> Duration {
+pub fn likely_wait() -> Duration {
     last_run().map(|it| it.likely_wait()).unwrap_or_default()
 }
 
