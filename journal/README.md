@@ -122,6 +122,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [One history, one document](one-history-one-document.md) | All that a user can observe is compared on every path to it |
 | [The main job at full size](main-job-at-full-size.md) | One story plays a return to two million operations, and compares every view |
 | [The networks that people have](ordinary-networks.md) | Proxies, bare cables, wrong clocks and addresses that come and go |
+| [A marked-up Word file](marked-up-word-files.md) | Proposals and comments come in as comments, and what LibreOffice needs on the way out |
+| [Phrases in transcripts](phrases-in-transcripts.md) | Every match is a result, and a phrase runs past the numbers of lines and pages |
 | [CI](ci.md) | It names what failed, and no test depends on luck |
 | [Work that never landed](unlanded.md) | What a second run of 40,000 peers found |
 | [The cost of format 7](cost-of-format-7.md) | What its fixes take in time, bytes and availability |

@@ -94,3 +94,20 @@ test("a paragraph's direction lasts through typing, a copy and an export, and ca
   await page.getByText("Reverse the direction").click();
   await expect(sheet(page).locator(".cm-line").first()).toHaveAttribute("dir", "ltr");
 });
+
+test("a text that begins with U+FEFF still does after an export and an import", async ({
+  office,
+}) => {
+  const [ann] = await office.found("\ufeffRent 400");
+  const page = await office.open(ann);
+  await press(page, "File");
+  const buffer = await downloaded(page, "Export as plain text");
+  await press(page, /^Import/);
+  await page
+    .getByLabel("Word, Markdown or text files")
+    .setInputFiles({ ...chosen(buffer), name: "copy.txt" });
+  await page.getByRole("dialog").getByRole("button", { name: "Import" }).click();
+  await expect(page.getByRole("heading", { name: "copy" })).toBeVisible();
+  await press(page, "File");
+  expect((await downloaded(page, "Export as plain text")).toString()).toBe("\ufeff\ufeffRent 400");
+});

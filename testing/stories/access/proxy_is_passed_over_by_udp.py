@@ -1,12 +1,12 @@
 """A fixed bug. It was this: a laptop whose HTTPS_PROXY names a proxy still sends UDP straight to its hub, and so shows the hub its own address.
 
-Right result: while an HTTP or SOCKS proxy works, the laptop syncs and no packet goes from it to the hub. If the proxy is down, the command says
+Right result: while an HTTP, HTTPS or SOCKS proxy works, the laptop syncs and no packet goes from it to the hub. If the proxy is down, the command says
 that it went past it, or with socks5h fails and sends nothing. With CONTROL=1 the laptop's own firewall stops UDP.
-Needs: root, unshare, nsenter, ip, nft
+Needs: root, unshare, nsenter, ip, nft, openssl
 """
 from wires import *
 from office import *
-import socket
+import socket, ssl
 
 PROXY = "10.77.0.250"
 
@@ -32,19 +32,30 @@ def proxy(listener: socket.socket) -> None:
         threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
 
 
+def secure(listener: socket.socket) -> socket.socket:
+    """The listener with a certificate of its own, which it leaves in `proxy.pem`."""
+    names = ["-subj", "/CN=proxy", "-addext", f"subjectAltName=IP:{PROXY}", "-addext", "basicConstraints=CA:FALSE"]
+    files = ["-keyout", PLACE / "proxy.key", "-out", PLACE / "proxy.pem"]
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", *names, *files], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(PLACE / "proxy.pem", PLACE / "proxy.key")
+    return context.wrap_socket(listener, server_side=True)
+
+
 def story():
     hub, ann, ben = HubMachine().up(), Laptop("Ann"), Laptop("Ben")
     share(ann, ben, hubs=[hub])
     here(f"ip address add {PROXY}/24 dev switch")
-    threading.Thread(target=proxy, args=(socket.create_server((PROXY, 1080)),), daemon=True).start()
+    for listener in socket.create_server((PROXY, 1080)), secure(socket.create_server((PROXY, 443))):
+        threading.Thread(target=proxy, args=(listener,), daemon=True).start()
     if not FAULT:
         wall = "table inet wall { chain leaving { type filter hook output priority 0; meta l4proto udp drop; }; }\n"
         subprocess.run([*ann.machine.enter, "nft", "-f", "-"], input=wall, text=True, check=True)
     direct, ends = [], socket.inet_aton(ann.machine.ip) + socket.inet_aton(hub.machine.ip)
     hub.machine.downward.loses = lambda frame: frame[12:14] == b"\x08\x00" and frame[26:34] == ends and frame[23] in (6, 17) and direct.append(frame)
-    through = lambda setting: {**os.environ, "HTTPS_PROXY": setting}
+    through = lambda setting: {**os.environ, "HTTPS_PROXY": setting, "SSL_CERT_FILE": str(PLACE / "proxy.pem")}
 
-    for setting in PROXY, f"socks5://{PROXY}":
+    for setting in PROXY, f"socks5://{PROXY}", f"https://{PROXY}":
         ann.type(f"By {setting}. ")
         if ann.show("sync", "d", env=through(setting)).returncode or (ben.ask("sync", "d") and setting not in ben.cat()):
             yield f"work does not pass through {setting}"

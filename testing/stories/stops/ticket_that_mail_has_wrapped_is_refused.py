@@ -4,7 +4,7 @@ With a hub it is one word of over 400 characters. Copying the whole of it again,
 the whole line `tideline join TICKET`, which `grant` prints for sending. The editor's form uses the same call. With CONTROL=1 it is on one line.
 
 Promise: README, "On two laptops".
-Right result: Ben joins.
+Right result: Ben joins. The hub's address is taken in that state too.
 """
 from office import *
 from hubs import Hub
@@ -13,7 +13,7 @@ import textwrap
 
 def story():
     hub, ann, ben = Hub(), Peer("Ann"), Peer("Ben")
-    ann.ask("new", "d", "--hub", hub.address)
+    ann.ask("new", "d", "--hub", textwrap.fill(hub.address, 72, subsequent_indent="> ") if FAULT else hub.address)
     ann.type("start")
     ann.up()
     ticket = ann.grant(ben)

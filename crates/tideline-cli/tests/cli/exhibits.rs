@@ -340,6 +340,23 @@ fn a_laptop_that_keeps_all_exhibits_fetches_them_unasked_and_mends_a_colleagues_
 }
 
 #[test]
+fn a_file_that_would_be_fetched_again_is_not_freed() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    write(&sandbox, "scan", 100)?;
+    ann.run("attach d scan")?;
+    let mut ben = colleague(&sandbox, &ann, "Ben", "reader")?;
+    connect(&mut ben, &mut ann)?;
+    ben.run("exhibits d --keep-all true")?;
+    await_first(&ben, |it| it["here"] == true)?;
+    let refusal = ben.run("exhibits d --free scan").unwrap_err();
+    assert!(format!("{refusal:#}").contains("--keep-all false"), "{refusal:#}");
+    ben.run("exhibits d --keep-all false")?;
+    ben.run("exhibits d --free scan")?;
+    await_first(&ben, |it| it["here"] == false).map(drop)
+}
+
+#[test]
 fn exhibits_go_along_when_the_work_moves() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;

@@ -158,7 +158,8 @@ impl Peer {
         Some(holdings)
     }
 
-    /// Sends a request to a member, who is dialled if need be.
+    /// Sends a request to a member, who is dialled if need be. It names an exhibit, which may be news to
+    /// someone whose removal waits at a hub.
     pub(super) async fn ask_about_exhibits(
         &self,
         dossier: OpId,
@@ -166,7 +167,9 @@ impl Peer {
         request: Request,
     ) -> Option<Asked> {
         let _counted = self.count_stream(key);
-        let link = self.connect(key, None).await.ok()?;
+        let (link, clearance) = tokio::join!(self.connect(key, None), self.clear(dossier));
+        let is_member = self.state().summary(dossier).is_some_and(|it| it.is_member(key));
+        let link = link.ok().filter(|_| clearance.is_some() && is_member)?;
         let asking = async {
             let (mut sender, mut receiver) = link.connection.open_stream().await.ok()?;
             let motion = Motion::default();

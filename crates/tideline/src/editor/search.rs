@@ -18,6 +18,8 @@ const HITS: usize = 200;
 /// As they are once folded.
 const QUOTATION_MARKS: [char; 4] = ['"', '„', '«', '»'];
 const CONTEXT_CHARS: usize = 70;
+/// More than the number of any line has.
+const NUMBER_CHARS: usize = 8;
 /// The editor draws this as the number of a footnote, which is no part of the words around it.
 const NOTE_SIGN: char = '†';
 
@@ -121,14 +123,26 @@ fn terms_of(words: &str) -> Vec<Vec<char>> {
 fn places_in(text: &[char], terms: &[Vec<char>]) -> [Vec<Range<usize>>; 2] {
     let wants_sign = terms.iter().any(|term| term.contains(&NOTE_SIGN));
     let is_read = |&(_, char): &(usize, char)| char != NOTE_SIGN || wants_sign;
-    let (positions, letters) = folded(text.iter().copied().enumerate().filter(is_read));
+    let read = || text.iter().copied().enumerate().filter(is_read);
+    let mut readings = vec![folded(read())];
+    // A phrase may run past the numbers of a transcript's lines, or have one among its words.
+    let margin = line_numbers(text);
+    if !margin.is_empty() && (terms.len() > 1 || terms.iter().any(|it| it.contains(&' '))) {
+        readings.push(folded(read().filter(|(at, _)| margin.binary_search(at).is_err())));
+    }
     let find = |wanted: &[char]| {
-        let starts = 0..if wanted.is_empty() { 0 } else { letters.len() };
-        Vec::from_iter(starts.filter(|&start| letters[start..].starts_with(wanted)).map(|start| {
-            let end = positions[start + wanted.len() - 1] + 1;
-            positions[start]
-                ..end + text[end..].iter().take_while(|&&it| is_optional_mark(it)).count()
-        }))
+        let mut places = Vec::new();
+        for (positions, letters) in readings.iter().filter(|_| !wanted.is_empty()) {
+            let starts = (0..letters.len()).filter(|&start| letters[start..].starts_with(wanted));
+            places.extend(starts.map(|start| {
+                let end = positions[start + wanted.len() - 1] + 1;
+                positions[start]
+                    ..end + text[end..].iter().take_while(|&&it| is_optional_mark(it)).count()
+            }));
+        }
+        places.sort_by_key(|it| it.start);
+        places.dedup_by_key(|it| it.start);
+        places
     };
     let together = find(&terms.join(&' '));
     if terms.len() < 2 {
@@ -150,6 +164,27 @@ fn places_in(text: &[char], terms: &[Vec<char>]) -> [Vec<Range<usize>>; 2] {
     });
     let is_dispersed = together.is_empty() && apart.is_empty();
     [together, if is_dispersed { rarest } else { apart }]
+}
+
+/// The positions of the digits that begin a line and count on with those of a neighbour, in order.
+fn line_numbers(text: &[char]) -> Vec<usize> {
+    let (mut lines, mut start) = (Vec::new(), 0);
+    for line in text.split(|&it| it == '\n') {
+        if let Some(indent) = line.iter().position(|it| !it.is_whitespace()) {
+            let word =
+                line[indent..].iter().take_while(|it| !it.is_whitespace()).take(NUMBER_CHARS);
+            let word = String::from_iter(word);
+            let number = word.trim_end_matches(['.', ':']).parse::<u16>().ok().map(u32::from);
+            lines.push((number, start + indent..start + indent + word.len()));
+        }
+        start += line.len() + 1;
+    }
+    let counts_on = |nth: usize| match lines.get(nth..nth + 2) {
+        Some([(Some(one), _), (Some(next), _)]) => one + 1 == *next,
+        _ => false,
+    };
+    let numbered = (0..lines.len()).filter(|&nth| counts_on(nth) || nth > 0 && counts_on(nth - 1));
+    numbered.flat_map(|nth| lines[nth].1.clone()).collect()
 }
 
 /// The letters that a text folds to, with one space for several, after the position of each.
@@ -208,6 +243,16 @@ mod tests {
         {
             assert_eq!(find(quoted), [vec![2], vec![]], "{quoted}");
         }
+    }
+
+    #[test]
+    fn a_phrase_runs_past_the_numbers_of_lines_and_past_no_other_figure() {
+        let text = " 9 I saw the harbour\n\n10\tmaster pay\n400 pounds to the harbour master.";
+        let find = |words| places_in(&Vec::from_iter(text.chars()), &terms_of(words))[0].len();
+        assert_eq!(
+            [find("\"harbour master\""), find("\"10 master\""), find("\"pay pounds\"")],
+            [2, 1, 0]
+        );
     }
 
     #[test]
