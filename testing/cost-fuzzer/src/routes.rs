@@ -69,6 +69,7 @@ const LEFT_OUT: &[(&str, &str)] = &[
     ("/api/dossiers/{dossier}/withdraw", "reads only this home's links"),
     ("/api/dossiers/{dossier}/sign", "needs an outline, so `consent` asks it"),
     ("/api/seal", "reads no dossier"),
+    ("/api/seal/assure", "reads no dossier"),
     ("/api/unlock", "reads no dossier"),
     ("/api/identity", "reads no dossier"),
     ("/api/network", "reads no dossier"),

@@ -20,6 +20,8 @@ use crate::{
 
 /// An attacker can sign any number, and explaining them all takes more than linear time.
 const LISTED: usize = 1000;
+/// How many revocations of one person, and endorsements of one, are examined to explain one deed.
+const EXAMINED: usize = 8;
 
 /// How far back a list of permission operations goes.
 #[derive(Deserialize, IntoParams)]
@@ -90,13 +92,16 @@ impl Overruling {
         let Reason::NotKept { revocation: blow } = view.reason(graph.op_of(revocation)) else {
             return None;
         };
-        let blows = ledger.revocations_of(ledger.get(graph.entry_of(blow)?).who()?).iter().copied();
+        let blow = graph.entry_of(blow)?;
+        let latest = ledger.revocations_of(ledger.get(blow).who()?).iter().rev().take(EXAMINED);
+        let blows = latest.copied().chain([blow]);
         let felling = blows.filter(|&it| !ledger.keep_reaches(it, revocation));
         let (authority, blow) = felling.filter_map(|it| Some((roster.authority(it)?, it))).min()?;
-        let Authority::Seat { rank, .. } = authority else { return Some(Self::Trustees) };
-        let endorsers = ledger.endorsements_of(blow).iter().copied();
+        let Authority::Seat { rank, grant } = authority else { return Some(Self::Trustees) };
+        let endorsers = ledger.endorsements_of(blow).iter().take(EXAMINED).copied();
         let mut backers = [blow].into_iter().chain(endorsers).map(|it| ledger.get(it).author);
-        let senior = backers.find(|&who| ledger.seats_of(who).iter().any(|it| it.rank == rank))?;
+        let senior =
+            backers.find(|&who| ledger.seat(who, grant).is_some_and(|it| it.rank == rank))?;
         Some(Self::Senior(Person::of(view, senior)))
     }
 }
