@@ -61,7 +61,7 @@ class Planted(unittest.TestCase):
             self.assertIn(f"planted {n}: Error: fault {n}", ending)
 
     def test_a_story_fails_unless_it_goes_as_its_opening_says(self):
-        self.plant("README.md", "## Known issues\n| **Rent.** |")
+        self.plant("docs/KNOWN_ISSUES.md", "| **Rent.** |")
         mark, bug = "# Fails with: the rent\n# Known issue: Rent\n", "print('BUG: the {} is wrong'); exit(1)"
         self.plant("testing/stories/lost/expected.py", mark + bug.format("rent"))
         self.plant("testing/stories/lost/unlisted.py", mark.replace("Rent", "Fee") + bug.format("rent"))
@@ -75,7 +75,7 @@ class Planted(unittest.TestCase):
         self.assertNotIn("lost/expected", ending)
 
     def test_stories_that_end_together_are_each_named(self):
-        self.plant("README.md", "")
+        self.plant("docs/KNOWN_ISSUES.md", "")
         for n in range(64):
             story = f"testing/stories/{['lost', 'access', 'wrong', 'stops'][n % 4]}/planted_{n}.py"
             self.plant(story, "print('BUG: the rent', 'x' * 90000, sep='\\n', end=''); exit(1)")

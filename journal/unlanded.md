@@ -44,7 +44,7 @@ Its 18 s became 4.7 and 7.6 in two trials. Among the changes, a removal's bare c
 
 ## Other cures that were found there
 
-These bugs are in `b38d5bc3` too. The README's known issues say which are still open.
+These bugs are in `b38d5bc3` too. [The known issues](../docs/KNOWN_ISSUES.md) say which are still open.
 
 | Bug | What cured it there |
 |---|---|
