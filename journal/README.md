@@ -71,6 +71,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Evidence without passwords](withheld-hubs.md) | A listing's id covers only a hash of the hub's address, and no member takes it without the address |
 | [The editor](editor.md) | The browser holds text and a queue of edits; the peer holds the keys and decides |
 | [Collisions](collisions.md) | Authors record what they had seen of a sentence, so every peer can ask whether anyone saw it as it reads |
+| [Claims and tangles](tangles.md) | A change that crosses a claim is marked, and lines in dispute have one card whose wordings are what somebody had |
 | [Moved lines](moved-lines.md) | A move of whole lines is noted, and one choice merges a colleague's changes into the copy word by word |
 | [Kept typing](kept-typing.md) | A durable queue in the browser; typing is placed by its version, never by its words |
 | [Formatting](formatting.md) | One edit sets a value over a range; the editor stays CodeMirror, with the formatting beside the text |

@@ -30,3 +30,5 @@ Vetting wrapped prose line by line dropped honest wordings, so it is left alone.
 **Not cured.** About one dense story in seventy still ends wrongly, nearly all with three people. Most have two lines run together at the top, which the cards of whole moved lines do not vet, or an edit
 that was made in a line while it held a stray figure, and so vouches for it. Refusing such a witness would also drop words that someone had chosen to keep. So
 `whichever_wordings_are_chosen_each_clause_stands_once` is still expected to fail.
+
+**Since then.** Lines in dispute now have [one card](../tangles.md), whose wordings are each side's own version. It is still open for excluded work that has been restored.

@@ -15,3 +15,5 @@ is still taken for [new text](rewritten_sentence_undoes_a_deletion.md).
 **Tests.** The last two in the core's `untraced.rs`.
 
 **A tester's attack.** Five ways of copying and cutting a clause from the first script are marked, so it held. A copy that is then replaced in other words is not, as the page says.
+
+**Since then.** Parts of a sentence that touch are now one cut even if other edits came between them. Test: `wrong/clause_cut_in_halves_around_another_edit_comes_back`.

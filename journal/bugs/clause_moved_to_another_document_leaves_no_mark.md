@@ -10,3 +10,5 @@
 His wording at the old place brought the clause back there, and his wording at the copy then cleared his letters out of it, unmarked. That is worse, so it was undone. A cure must also stop counting as left behind what a choice at the old place has kept.
 
 **Test.** `a_clause_that_is_moved_to_another_document_leaves_no_stray_digits_unmarked`, which is expected to fail.
+
+**Since then.** Both documents now list [the one card](../tangles.md), and a choice in either settles it.

@@ -39,7 +39,7 @@ pub use tideline::{
     Kind, NameWarning, Person, Problem, Removal, Role, Service, Signed, Standing,
     content::{
         AcceptUnfinished, Basis, Character, Choose, Collision, Collisions, Decoded, Document,
-        DocumentText, Edit, Excluded, Exported, FolderFile, FolderHasher, FolderImport,
+        DocumentText, Edit, Elsewhere, Excluded, Exported, FolderFile, FolderHasher, FolderImport,
         FolderImported, FolderOwner, FolderVersion, Import, Imported, LaterEdits, Misplacement,
         Passage, PassageCount, PassageFilter, Restored, StrandedKind, StrandedPassage, Unchoose,
         Unfinished, Wording, as_exported, file_name_as_text,

@@ -32,6 +32,12 @@ pub const MOVES_FOLLOWED: usize = 16;
 pub const RIVALS: usize = 16;
 /// The wordings of one collision are vetted if that means reading no more characters than this, for all of them together.
 pub const VETTED_CHARS: usize = 32 << 10;
+/// A card for whole lines covers no more lines than this, hidden ones included. Otherwise each sentence has its own.
+pub const TANGLED_LINES: usize = 64;
+/// The same for the characters that counted edits have inserted, deleted and claimed in those lines.
+pub const TANGLED_CHARS: usize = 128 << 10;
+/// The same for their open marks, their choices, and the edits that dropped them.
+pub const TANGLED_NOTES: usize = 256;
 /// The most characters in the copy of one move.
 pub const COPY_CHARS: usize = 16 << 10;
 /// If the first keystroke of a typed copy is deleted, the rest is sought among so many characters.

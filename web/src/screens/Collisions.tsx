@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { useAction, useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
-import type { Choose, Collision, Collisions as Listing, Person } from "../peer/types";
+import type { Choose, Collision, Collisions as Listing, Elsewhere, Person } from "../peer/types";
 import { contrast } from "../text/contrast";
 import { count, listOf, nameOf } from "../words";
 import { OwnWording } from "./OwnWording";
@@ -72,6 +72,7 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
   const names = (authors: Person[]) =>
     listOf(authors.map((person) => (person.key === dossier.me ? "you" : nameOf(person))));
   const texts = wordings.map(({ text }) => shown(text));
+  const rivalsAt = (nth: number) => wordings.map(({ elsewhere }) => elsewhere![nth].text);
   const canEdit = dossier.canEdit.value;
   return (
     <article class="thread collision">
@@ -84,7 +85,13 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
       >
         <Words text={shown(text)} struck={collision.struck} others={texts} />
       </button>
-      {wordings.map(({ authors, text: wording, struck }, index) => (
+      <Passages
+        passages={collision.elsewhere}
+        document={document}
+        rivals={rivalsAt}
+        surface={surface}
+      />
+      {wordings.map(({ authors, text: wording, struck, elsewhere }, index) => (
         <div
           class="wording"
           role="group"
@@ -106,6 +113,11 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
               others={texts.length > 1 ? texts : [shown(text)]}
             />
           </p>
+          <Passages
+            passages={elsewhere}
+            document={document}
+            rivals={(nth) => [collision.elsewhere![nth].text]}
+          />
           {canEdit && (
             <button disabled={isBusy} onClick={() => run(() => choose({ wording: index }))}>
               Use this
@@ -137,11 +149,55 @@ function Card({ dossier, surface, collision }: Props & { collision: Collision })
   );
 }
 
-function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): string {
+interface PassagesProps {
+  passages?: Elsewhere[];
+  document: string;
+  /** The texts to contrast the nth passage with. */
+  rivals(nth: number): string[];
+  /** If there is one, a passage in this document leads to its place. */
+  surface?: Surface;
+}
+
+/** The other places that one choice settles: as they read, or as one wording has them. */
+function Passages({ passages = [], document, rivals, surface }: PassagesProps) {
+  return passages.map((it, nth) => {
+    const isHere = it.document === document;
+    const words = <Words text={it.text} struck={it.struck} others={rivals(nth)} />;
+    return (
+      <>
+        <small>
+          {isHere ? (
+            "and in another place"
+          ) : (
+            <>
+              and in <bdi>{it.document_name}</bdi>
+            </>
+          )}
+        </small>
+        {surface && isHere ? (
+          <button
+            class="quote elsewhere"
+            dir="auto"
+            title="Show in the document"
+            onClick={() => surface.reveal(it.at, 0)}
+          >
+            {words}
+          </button>
+        ) : (
+          <p class="words elsewhere" dir="auto">
+            {words}
+          </p>
+        )}
+      </>
+    );
+  });
+}
+
+function causeOf({ follows_exclusion, follows_move, misplacement, elsewhere }: Collision): string {
   if (misplacement === "ragged_row")
     return "This row has more or fewer cells than its table, so a figure may be under the wrong heading.";
   if (misplacement === "shifted_row")
-    return "This row was made while its table had other columns, so a figure may be under the wrong heading.";
+    return "This row was made or filled in while its table had other columns or another first row, so a figure may be under the wrong heading.";
   if (misplacement === "repeated_text")
     return "The same text was added or moved on two computers, so it is there twice.";
   if (misplacement === "repeated_document")
@@ -157,6 +213,8 @@ function causeOf({ follows_exclusion, follows_move, misplacement }: Collision): 
   if (follows_exclusion && follows_move)
     return "It was changed in one place, and an exclusion or a move has since left it in another.";
   if (follows_exclusion) return "An edit to it was excluded.";
+  if (follows_move && elsewhere)
+    return "It was moved on one computer while it was changed or moved on another.";
   if (follows_move) return "It was moved here while someone changed it where it was.";
   return "It was changed on several computers at once.";
 }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use tideline_api::{Choose, Collision, Collisions, Misplacement, Unchoose, count, list};
+use tideline_api::{Choose, Collision, Collisions, Elsewhere, Misplacement, Unchoose, count, list};
 
 use super::{Context, Outcome};
 use crate::client::within;
@@ -103,17 +103,30 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
     };
     let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {trouble}:")];
     lines.extend(quoted(&with_striking(text, &collision.struck)));
+    lines.extend(collision.elsewhere.iter().flat_map(other_passage));
     for (number, wording) in (1..).zip(wordings) {
         let authors = list(&wording.authors, "and");
         lines.push(match wording.text.trim().is_empty() {
             _ if wording.authors.is_empty() => format!("  {number}. It could read:"),
+            true if !wording.elsewhere.is_empty() => {
+                format!("  {number}. {authors} had nothing here,")
+            }
             true => format!("  {number}. {authors} had deleted it."),
             false => format!("  {number}. As {authors} had it:"),
         });
         lines.extend(quoted(&with_striking(&wording.text, &wording.struck)));
+        lines.extend(wording.elsewhere.iter().flat_map(other_passage));
     }
     lines.push(String::new());
     lines
+}
+
+fn other_passage(Elsewhere { document_name, at, text, struck, .. }: &Elsewhere) -> Vec<String> {
+    let heading = match text.trim().is_empty() {
+        true => format!("     and nothing in {document_name:?} at {at}."),
+        false => format!("     and in {document_name:?} at {at}:"),
+    };
+    [heading].into_iter().chain(quoted(&with_striking(text, struck))).collect()
 }
 
 /// A text in which some stretches, given in code points, are said to be struck out.

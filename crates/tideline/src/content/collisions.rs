@@ -1,8 +1,10 @@
 //! Sentences that read as nobody who changed them ever saw them: listing them, and choosing.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    self as core, Author, Choice, Dossier, Op, Refusal, Reversal, Revision, Ruling,
+    self as core, Author, Char, Choice, Dossier, Op, Refusal, Reversal, Revision, Ruling,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -58,10 +60,29 @@ pub struct Collision {
     pub follows_move: bool,
     /// What they typed there that still shows, if that is in the same document.
     pub left_behind: Vec<Remnant>,
+    /// The other passages that one choice settles with it, in any document.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub elsewhere: Vec<Elsewhere>,
     /// What is wrong, if it is the place or the formatting of its words. Only formats then have authors.
     pub misplacement: Option<Misplacement>,
     /// What can be chosen in place of `text`.
     pub wordings: Vec<Wording>,
+}
+
+/// Whole lines that are part of a collision, away from its `text`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Elsewhere {
+    /// The id of their document.
+    pub document: String,
+    /// That document's name.
+    pub document_name: String,
+    /// Their position in its present text.
+    pub at: u32,
+    /// How they read.
+    pub text: String,
+    /// The start and end of each stretch of `text` that is struck out, in code points.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub struck: Vec<[u32; 2]>,
 }
 
 /// Words at the place from which their line was moved.
@@ -85,6 +106,9 @@ pub struct Wording {
     /// The start and end of each stretch of `text` that is struck out, in code points.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub struck: Vec<[u32; 2]>,
+    /// How they had each of the collision's passages `elsewhere`, in the same order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub elsewhere: Vec<Elsewhere>,
 }
 
 /// Which collisions to list.
@@ -306,6 +330,9 @@ impl Collisions {
                 1 + later.filter(|it| it.lines.is_none() && places[index].lines.is_none()).count();
             let described = describe(dossier, &places[index], &found);
             bytes += described.text.len();
+            let others =
+                described.wordings.iter().flat_map(|it| &it.elsewhere).chain(&described.elsewhere);
+            bytes += others.map(|it| it.text.len()).sum::<usize>();
             bytes += described.left_behind.iter().map(|it| it.text.len()).sum::<usize>();
             bytes += described.wordings.iter().map(|wording| wording.text.len()).sum::<usize>();
             listed.push(described);
@@ -346,14 +373,38 @@ fn place_id(dossier: &Dossier, place: &Place) -> String {
 fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Collision {
     let (view, striking) = (dossier.now(), dossier.striking(collision.root));
     let chars = dossier.chars_at(collision.root, collision.positions.clone());
-    let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| Wording {
-        authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
-        text: wording.text.clone(),
-        struck: struck::stretches(wording.chars.iter().copied(), striking.as_ref()),
+    let documents = if collision.elsewhere.is_empty() { Vec::new() } else { view.documents() };
+    let passage = |&(root, ref positions): &(Char, Range<u32>), chars: &[Char]| {
+        let document = documents.iter().find(|it| it.root == root);
+        Elsewhere {
+            document: document.map(|it| it.id.to_string()).unwrap_or_default(),
+            document_name: document.map(|it| it.name.clone()).unwrap_or_default(),
+            at: positions.start,
+            text: dossier.spell_with_heads(chars),
+            struck: struck::stretches(chars.iter().copied(), dossier.striking(root).as_ref()),
+        }
+    };
+    let present = |it: &(Char, Range<u32>)| {
+        passage(it, &Vec::from_iter(dossier.chars_at(it.0, it.1.clone())))
+    };
+    let elsewhere = Vec::from_iter(collision.elsewhere.iter().map(present));
+    let wordings = Vec::from_iter(collision.wordings.iter().map(|wording| {
+        Wording {
+            authors: wording.authors.iter().map(|&key| Person::of(&view, key)).collect(),
+            text: wording.text.clone(),
+            struck: struck::stretches(wording.chars.iter().copied(), striking.as_ref()),
+            elsewhere: collision
+                .elsewhere
+                .iter()
+                .zip(&wording.elsewhere)
+                .map(|it| passage(it.0, it.1))
+                .collect(),
+        }
     }));
     let text = dossier.text_at(collision.root, collision.positions.clone());
     let first = place_id(dossier, place);
-    let texts = Vec::from_iter(wordings.iter().map(|wording| &wording.text));
+    let others = wordings.iter().flat_map(|it| &it.elsewhere).chain(&elsewhere);
+    let texts = Vec::from_iter(wordings.iter().map(|it| &it.text).chain(others.map(|it| &it.text)));
     let identity = serde_json::json!([first, text, texts]).to_string();
     let rest = blake3::hash(identity.as_bytes()).to_string();
     Collision {
@@ -366,6 +417,7 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         follows_exclusion: collision.follows_exclusion,
         follows_move: collision.follows_move,
         left_behind: remnants(dossier, collision),
+        elsewhere,
         misplacement: None,
         wordings,
     }

@@ -25,8 +25,8 @@ mod waiting;
 
 pub use self::{
     collisions::{
-        AsOf, Choose, Collision, Collisions, Remnant, Scope, Unchoose, Wording, choose, collisions,
-        unchoose,
+        AsOf, Choose, Collision, Collisions, Elsewhere, Remnant, Scope, Unchoose, Wording, choose,
+        collisions, unchoose,
     },
     decoding::{Decoded, as_exported, decode, file_name_as_text},
     documents::{

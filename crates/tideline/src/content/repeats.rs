@@ -91,7 +91,12 @@ impl<'a> Repeat<'a> {
             (quote(1, self.marked()), [0, 1].map(|nth| quote(nth, self.text.copies[nth].clone())));
         let wording = |text: String| {
             let quoted = Quoted::made_from(text, &copies).and(between.clone());
-            Wording { struck: quoted.struck(), authors: Vec::new(), text: quoted.text }
+            Wording {
+                elsewhere: Vec::new(),
+                struck: quoted.struck(),
+                authors: Vec::new(),
+                text: quoted.text,
+            }
         };
         Collision {
             id: self.id(),
@@ -103,6 +108,7 @@ impl<'a> Repeat<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
+            elsewhere: Vec::new(),
             misplacement: Some(match self.is_document() {
                 true => Misplacement::RepeatedDocument,
                 false => Misplacement::RepeatedText,

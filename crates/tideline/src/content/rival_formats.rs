@@ -84,6 +84,7 @@ impl<'a> FormatDispute<'a> {
         // If the striking is what is in dispute, each wording says in words what it does.
         let is_of_striking = self.rivals.attribute == Attribute::STRIKE;
         let wording = |(value, authors): &(&str, Vec<_>)| Wording {
+            elsewhere: Vec::new(),
             struck: if is_of_striking { Vec::new() } else { struck.clone() },
             authors: authors.iter().map(|&key| Person::of(&view, key)).collect(),
             text: format!("{text} [{}]", in_words(self.rivals.attribute, value)),
@@ -96,6 +97,7 @@ impl<'a> FormatDispute<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
+            elsewhere: Vec::new(),
             misplacement: Some(Misplacement::RivalFormats),
             wordings: self.rivals.values.iter().map(wording).collect(),
             struck,

@@ -72,7 +72,7 @@ pub(crate) fn places(dossier: &Dossier, survey: &Survey) -> Vec<Place> {
         Some(Place { document: documents.get(&dossier.root_of(first))?.clone(), first, lines })
     };
     let mut sentences = Vec::from_iter(survey.places());
-    let moves = dossier.stale_moves(&mut sentences).into_iter();
+    let moves = dossier.collisions_of_lines(&mut sentences).into_iter();
     let moves =
         moves.map(|it| (dossier.char_at(it.root, it.positions.start).unwrap_or(it.root), Some(it)));
     let all = moves.chain(sentences.into_iter().map(|it| (it, None)));

@@ -970,7 +970,7 @@ fn choose_at_random(writer: &mut Writer, dice: &mut impl Rng) -> Result<usize> {
     let others = collisions.iter().filter(|&it| it != collision);
     let waiting = BTreeSet::from_iter(others.flat_map(|it| chars_of(&writer.dossier, it)));
     let marked = |Writer { dossier, .. }: &Writer| {
-        Survey::of(dossier).places().count() + dossier.stale_moves(&mut Vec::new()).len()
+        Survey::of(dossier).places().count() + dossier.collisions_of_lines(&mut Vec::new()).len()
     };
     let marked_before = marked(writer);
     writer.rule(collision, ruling)?;

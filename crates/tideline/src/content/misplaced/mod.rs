@@ -278,7 +278,12 @@ impl<'a> Layout<'a> {
                 done = deleted.end;
             }
             let quoted = quoted.and(quote(&(done..positions.end)));
-            Wording { struck: quoted.struck(), authors: Vec::new(), text: quoted.text }
+            Wording {
+                elsewhere: Vec::new(),
+                struck: quoted.struck(),
+                authors: Vec::new(),
+                text: quoted.text,
+            }
         };
         let orphans = self.paragraphs[finding.paragraph].orphans.as_ref();
         let is_spacing = orphans.is_some_and(|it| it.newlines_in_doubt.is_some());
@@ -291,6 +296,7 @@ impl<'a> Layout<'a> {
             follows_exclusion: false,
             follows_move: false,
             left_behind: Vec::new(),
+            elsewhere: Vec::new(),
             struck: quote(&positions).struck(),
             misplacement: Some(match finding.fault {
                 Fault::Ragged { .. } => Misplacement::RaggedRow,

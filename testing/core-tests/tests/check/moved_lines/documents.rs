@@ -65,12 +65,7 @@ fn a_change_to_a_clause_is_marked_in_its_own_document_whatever_an_import_did_to_
 }
 
 #[test]
-#[should_panic(expected = "the old place has no mark")] // Known bug.
-fn a_clause_that_is_moved_to_another_document_leaves_no_stray_digits_unmarked() {
-    settle_a_move_to_another_document().unwrap();
-}
-
-fn settle_a_move_to_another_document() -> Result<()> {
+fn a_clause_that_is_moved_to_another_document_leaves_no_stray_digits_unmarked() -> Result<()> {
     for starts_at_old_place in [false, true] {
         let [mut ann, mut bob] = Writer::pair([0; 32])?;
         let texts = [("a", [FIRST, NOTICE, LAST].concat()), ("b", LAST.into())];
@@ -84,16 +79,14 @@ fn settle_a_move_to_another_document() -> Result<()> {
         let cut = change(FIRST.len(), NOTICE.len(), "");
         ann.import(&[(a, vec![cut]), (b, vec![change(LAST.len(), 0, NOTICE)])])?;
         ann.hear(&bob)?;
-        for root in [a, b].into_iter().skip(usize::from(!starts_at_old_place)) {
-            let cards = ann.dossier.collisions();
-            assert!(
-                starts_at_old_place || cards.iter().any(|it| it.root == a),
-                "the old place has no mark"
-            );
-            let card = cards.iter().find(|it| it.root == root).context("no card")?;
-            assert_eq!(card.wordings.len(), 1, "{card:?}");
-            ann.rule(card, Ruling::Wording(&card.wordings[0]))?;
-        }
+        // Both documents list the one dispute, and a choice in either settles it.
+        let cards = ann.dossier.collisions();
+        let listed_in = |root| cards.iter().filter(|it| it.root == root).count();
+        assert_eq!([a, b].map(listed_in), [1, 1], "{cards:?}");
+        let root = if starts_at_old_place { a } else { b };
+        let card = cards.iter().find(|it| it.root == root).context("no card")?;
+        assert_eq!(card.wordings.len(), 1, "{card:?}");
+        ann.rule(card, Ruling::Wording(&card.wordings[0]))?;
         let right = [[FIRST, LAST].concat(), [LAST, &NOTICE.replace("14", "28")].concat()];
         assert_eq!([a, b].map(|it| ann.dossier.now().text(it)), right);
         assert_eq!(ann.dossier.collisions(), []);

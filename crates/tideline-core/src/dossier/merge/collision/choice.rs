@@ -17,6 +17,7 @@ use super::{
     reader::Reader,
     retyped_lines::FormerHeads,
     sentence::{CONTEXT_CHARS, is_space, sentences},
+    tangles::Untangling,
 };
 use crate::{
     ActError, Anchor, Author, Change, Char, Dossier, Edit, Fingerprint, Format, Key, Op, Refusal,
@@ -58,6 +59,7 @@ pub struct Choice(Plan);
 enum Plan {
     Sentence(Box<Rewording>),
     Lines(Settlement),
+    Tangle(Untangling),
 }
 
 /// What settles one sentence.
@@ -78,6 +80,8 @@ pub struct Reversal {
     formats: Vec<(Char, Spans)>,
     /// What withdraws its records that another line is the first.
     heads: Vec<Format>,
+    /// What the choice claimed. That is claimed again, with whatever is typed in its place.
+    claimed: Vec<Range<Char>>,
     reopening: Reopening,
 }
 
@@ -105,6 +109,9 @@ impl Dossier {
     pub fn plan_choice(&self, collision: &Collision, ruling: Ruling) -> Result<Choice, ActError> {
         if let Some(stale) = &collision.lines {
             return Ok(Choice(Plan::Lines(self.plan_settlement(collision, stale, ruling)?)));
+        }
+        if let Some(tangle) = &collision.tangle {
+            return Ok(Choice(Plan::Tangle(self.plan_untangling(collision, tangle, ruling)?)));
         }
         let Collision { root, ref positions, .. } = *collision;
         let present = self.text_at(root, positions.clone());
@@ -233,13 +240,14 @@ impl Dossier {
         let places = own_marks.iter().flat_map(|it| places_of(&it.effect()));
         let places = BTreeSet::from_iter(places.map(|char| self.text.address(char)));
         let (mut inserted, mut deleted) = (Vec::new(), Vec::new());
-        let (mut undone, mut records) = (Vec::new(), Vec::new());
+        let (mut undone, mut records, mut claimed) = (Vec::new(), Vec::new(), Vec::new());
         let earlier = std::iter::successors(graph.prev(choice), |&op| graph.prev(op));
         for piece in earlier.take_while(|&op| op > own_mark).map(|op| graph.piece(op)) {
             match piece.effect() {
                 Effect::Typed { .. } | Effect::Pasted { .. } => inserted.extend(piece.chars()),
                 Effect::Edit(Edit::Format(it)) if it.attribute.is_line_record() => records.push(it),
                 Effect::Edit(Edit::Format(_)) => undone.push(piece.first()),
+                Effect::Edit(Edit::Claim(it)) => claimed.extend(it.ranges.iter().cloned()),
                 _ => deleted.extend(piece.chars()),
             }
         }
@@ -270,6 +278,11 @@ impl Dossier {
             let left = if is_head(chars[0]) { chars[0] } else { self.text.previous(chars[0]) };
             // What moved lines left behind is known by its hanging from the words that it restores.
             let anchor = match is_of_lines {
+                true if self.letter(chars[0]) == '\n'
+                    && graph.origin(left).0 > graph.origin(chars[0]).0 =>
+                {
+                    self.text.anchor_after(left)
+                }
                 true => Anchor::before(chars[0]),
                 false if is_head(chars[0]) => self.text.anchor_after(left),
                 false => self.anchor_between(left, Some(chars[0])),
@@ -292,7 +305,7 @@ impl Dossier {
             (!marks.is_empty()).then_some(Reopening::Sentence(marks))?
         };
         let heads = self.plan_old_first_heads(&records, own_mark, &deleted);
-        Some(Reversal { replacements, formats, heads, reopening })
+        Some(Reversal { replacements, formats, heads, claimed, reopening })
     }
 
     /// A mark that also names any colleague who has changed its sentence since a choice, so that their wordings are offered too.
@@ -341,6 +354,7 @@ impl Author<'_> {
         match &choice.0 {
             Plan::Sentence(rewording) => self.reword(rewording),
             Plan::Lines(settlement) => self.settle(settlement),
+            Plan::Tangle(untangling) => self.untangle(untangling),
         }
     }
 
@@ -391,6 +405,9 @@ impl Author<'_> {
         }
         for record in &reversal.heads {
             self.sign_formats(self.dossier().root_of(record.first), vec![record.clone()])?;
+        }
+        if !reversal.claimed.is_empty() {
+            self.claim_with_new_text(reversal.claimed.clone(), first)?;
         }
         Ok(first)
     }

@@ -75,7 +75,7 @@ impl Author<'_> {
 
 impl Claim {
     /// Claims that are within the limits. Those of one change share a character, and so a card.
-    fn divided(ranges: Vec<Range<Char>>, is_one_change: bool) -> Vec<Self> {
+    pub(super) fn divided(ranges: Vec<Range<Char>>, is_one_change: bool) -> Vec<Self> {
         let (mut claims, mut room) = (Vec::<Self>::new(), 0);
         for mut range in ranges {
             while !range.is_empty() {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
 use super::{
@@ -15,6 +16,7 @@ use super::{
     relocation::{Origins, Rival},
     sentence::{ends_before_anything, is_space, runs_into},
     stretch::{Contribution, Sight, Stretch},
+    tangles::Tangle,
 };
 use crate::{Char, Dossier, Op, graph::BranchId, limits, ranges::union};
 
@@ -26,6 +28,8 @@ pub struct Collision {
     /// Its positions in the present text. There are none if the document is blank. If one side cut the sentence in
     /// two, they cover both halves. They also cover any space beside it that is within a wording.
     pub positions: Range<u32>,
+    /// The other passages that a choice settles with it: the root of each one's document, and its positions.
+    pub elsewhere: Vec<(Char, Range<u32>)>,
     /// The other ways in which people left it. There are none if too many changed it at once.
     pub wordings: Vec<Wording>,
     /// Whether one of those people had seen an edit to it that no longer counts.
@@ -52,6 +56,8 @@ pub struct Collision {
     pub(super) causes: Vec<Char>,
     /// If it is no sentence but [whole lines that were moved](super::moved_lines), what settles those.
     pub(super) lines: Option<Box<Stale>>,
+    /// The same if it is a [tangle](super::tangles).
+    pub(super) tangle: Option<Arc<Tangle>>,
 }
 
 /// The [reach](Excerpt::reach_of_mark) of each sentence that has been read, by root and position.
@@ -137,7 +143,12 @@ impl Dossier {
         Some(extent)
     }
 
-    fn describe(&self, root: Char, extent: Range<u32>, reader: &mut Reader) -> Option<Collision> {
+    pub(super) fn describe(
+        &self,
+        root: Char,
+        extent: Range<u32>,
+        reader: &mut Reader,
+    ) -> Option<Collision> {
         let neighbours = limits::NEIGHBOURING_SENTENCES;
         let excerpt = Excerpt::around(self, root, &extent, neighbours, reader)?;
         let all = 0..excerpt.sentences.len();
@@ -196,7 +207,7 @@ impl Dossier {
             open_marks,
             is_merged,
             causes,
-            lines: None,
+            ..Collision::default()
         })
     }
 }
@@ -260,7 +271,7 @@ impl<'a> Inquiry<'a> {
 }
 
 impl Excerpt {
-    fn is_marked(&self, dossier: &Dossier, sentence: usize, reader: &mut Reader) -> bool {
+    pub fn is_marked(&self, dossier: &Dossier, sentence: usize, reader: &mut Reader) -> bool {
         let place = (self.root, self.positions(sentence).start);
         let is_marked = reader.marked.get(&place).copied().unwrap_or_else(|| {
             let narrow = self.narrow(dossier, sentence, reader);

@@ -93,7 +93,10 @@ fn is_unwritten(narrow: &Inquiry, excerpt: &Excerpt, sentence: usize, reader: &m
     }
     excerpt.wide(narrow.stretch.dossier, sentence..sentence + 1, reader).is_some_and(|wide| {
         let inquiry = narrow.widen(&wide, excerpt, sentence);
-        !is_plain && !inquiry.reads_as_someone_left_it() || inquiry.doubted_sides().is_some()
+        !is_plain
+            && !inquiry.reads_as_someone_left_it()
+            && !inquiry.was_chosen_with_its_list(reader)
+            || inquiry.doubted_sides().is_some()
     })
 }
 
@@ -114,7 +117,7 @@ pub(super) fn reads_as_someone_left_it(
     let authors = inquiry.contributions.iter().filter(|it| it.last_counted.is_some()).count();
     let readings = 1 + authors.min(limits::SIDES) + items_in(inquiry.text);
     reader.spend(readings * stretch.chars.len())?;
-    Some(inquiry.reads_as_someone_left_it())
+    Some(inquiry.reads_as_someone_left_it() || inquiry.was_chosen_with_its_list(reader))
 }
 
 impl Stretch<'_> {
@@ -260,7 +263,16 @@ impl<'a> Inquiry<'a> {
     /// Whether someone chose this very text, or changed it knowing of exactly the changes that count.
     /// That is so of nearly every sentence, and is quick to tell.
     pub fn is_plain(&self) -> bool {
-        self.stretch.was_seen_whole(&self.contributions) || self.is_chosen()
+        self.stretch.was_seen_whole(&self.contributions) && self.has_witness() || self.is_chosen()
+    }
+
+    /// Whether the last change to its surroundings is within it or its gaps, or else the last that is had seen all those.
+    /// Whoever changes the end of the sentence before may have had another between the two, and not have looked at this.
+    fn has_witness(&self) -> bool {
+        let last = self.contributions.iter().filter_map(|it| Some(it.last_counted?.1)).max();
+        let mut within = self.stretch.rows_in(&self.with_gaps);
+        within.any(|it| Some(it.last().1) == last)
+            || self.stretch.was_seen_whole(&self.stretch.contributions(&self.cells))
     }
 
     /// Whether it reads as one of those who changed it left it, or is a list whose items do. This needs
@@ -301,7 +313,10 @@ impl<'a> Inquiry<'a> {
         if self.may_be_half(sight, &reading, index) {
             return None;
         }
-        let Cells { start, end } = reading.surroundings(index);
+        // Only a change within it is a witness to what several people have done there.
+        let is_undisputed = self.stretch.was_seen_whole(&self.stretch.contributions(&self.cells));
+        let Cells { start, end } =
+            if is_undisputed { reading.surroundings(index) } else { reading.with_gaps(index) };
         Some(start..end + 1)
     }
 

@@ -67,6 +67,7 @@ impl Inquiry<'_> {
         let (mut losses, answers) = (Losses::default(), &mut Answers::to(self));
         self.add_contrary_choices(answers, &mut losses);
         self.add_vanished_twins(answers, &mut losses, reader);
+        self.add_crossed_claims(answers, &mut losses);
         !losses.places.is_empty()
             || !self.clashes(|it| !answers.cover(it.deletions, it.cells.start)).is_empty()
     }
@@ -86,6 +87,7 @@ impl Inquiry<'_> {
         }
         self.add_contrary_choices(answers, &mut losses);
         self.add_vanished_twins(answers, &mut losses, reader);
+        self.add_crossed_claims(answers, &mut losses);
         losses
     }
 

@@ -22,13 +22,17 @@
 //!    Whole lines have [a note of their own](moved_lines), so that one choice settles all that was done to them.
 //! 6. A change can also vanish inside a colleague's deletion, or two [`contrary`] choices can delete
 //!    each other's wording. Such a [`loss`] marks the nearest sentence, or else the blank document.
-//! 7. A [`Survey`] remembers the answers, and asks again only where the text has changed.
+//!    So does a change that crossed one of the [`claims`] which an import or a choice signs.
+//! 7. Where whole lines are in dispute, and no one note accounts for that, the marks are one of the [`tangles`]:
+//!    a card for every place concerned, whose wordings are each person's own version of them.
+//! 8. A [`Survey`] remembers the answers, and asks again only where the text has changed.
 
 mod answers;
 mod budget;
 mod change;
 mod choice;
 mod claim_record;
+mod claims;
 mod contrary;
 mod crossing;
 mod cuts;
@@ -38,7 +42,9 @@ mod disputed;
 mod doubt;
 mod earlier_copies;
 mod elsewhere;
+mod embedded;
 mod excerpt;
+mod former_sentences;
 mod halves;
 mod homes;
 mod inquiry;
@@ -66,6 +72,7 @@ mod sightings;
 mod strays;
 mod stretch;
 mod survey;
+mod tangles;
 mod trail;
 mod twice_moved;
 mod untraced;

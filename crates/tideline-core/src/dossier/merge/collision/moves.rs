@@ -12,7 +12,8 @@ use std::{
 };
 
 use super::{
-    cuts::{is_cut, is_rubbing, room_for},
+    cuts::{is_cut, is_rubbing, may_be_part_of_cut, room_for},
+    embedded::embedded_moves,
     homes::Homes,
     list::sentences_and_items,
     past_cuts::PastCuts,
@@ -28,7 +29,7 @@ use crate::{
 };
 
 /// A shorter sentence may begin or end a longer one by chance.
-const LENGTHENED_CHARS: usize = 24;
+pub(super) const LENGTHENED_CHARS: usize = 24;
 
 /// A sentence of the text that was inserted or deleted, or as much of it as was.
 pub(super) struct Clipping {
@@ -128,7 +129,12 @@ impl Author<'_> {
         let (mut moves, mut unpasted, pastes) =
             pasted_moves(graph, &cuts, &pastes, first, homes, was_pasted);
         unpasted.retain(|it| !was_pasted(it));
-        moves.extend(self.rewrites(&recent, &unpasted, &typed, pastes, first, homes));
+        moves.extend(self.rewrites(&recent, &unpasted, &typed, &pastes, first, homes));
+        let noted = recent.iter().filter_map(|it| self.dossier().move_of(it.first()));
+        let noted = BTreeSet::from_iter(noted.chain(&moves).map(|it| it.first));
+        unpasted.retain(|it| !noted.contains(&it.chars[0]));
+        let written = pastes.into_iter().chain(typed.iter().map(|it| &it.0));
+        moves.extend(embedded_moves(graph, &unpasted, written, first));
         moves.retain(|it| self.is_plausible(it));
         // The source of a move may be only the start or the end of a cut.
         let ends = BTreeSet::from_iter(moves.iter().flat_map(|it| [it.first, it.last]));
@@ -144,9 +150,33 @@ impl Author<'_> {
     fn latest_cuts(&self, pieces: &[Piece], mut room: usize) -> Vec<Clipping> {
         let edits = Vec::from_iter(pieces.iter().filter(|it| !it.is_note()).cloned());
         let fitting = self.dossier().rows_of_edits(&edits, self.start()).filter(is_cut).rev();
-        let fitting = fitting
-            .filter(|it| room.checked_sub(room_for(it)).inspect(|&left| room = left).is_some());
-        fitting.flat_map(|it| self.dossier().sentences_of_cut(it, self.start())).collect()
+        let fitting =
+            Vec::from_iter(fitting.filter(|it| {
+                room.checked_sub(room_for(it)).inspect(|&left| room = left).is_some()
+            }));
+        let sentences_of = |cut| self.dossier().sentences_of_cut(cut, self.start());
+        let mut cuts = Vec::from_iter(fitting.iter().copied().flat_map(sentences_of));
+        // A sentence may be cut in several goes, with other edits between them.
+        let parts = fitting.iter().copied().flatten().filter(|it| {
+            may_be_part_of_cut(it)
+                && clipped_chars(it) > 0
+                && !self.graph().spell(it.chars()).contains('\n')
+        });
+        let parts = Vec::from_iter(parts.cloned());
+        let finished = BTreeSet::from_iter(cuts.iter().map(|it| (it.chars[0], it.chars.len())));
+        let ends = BTreeMap::from_iter(cuts.iter().map(|it| (it.chars[0], it.is_finished())));
+        let mut joined =
+            if parts.len() > 1 && fitting.len() > 1 { sentences_of(&parts) } else { Vec::new() };
+        joined.retain(|it| {
+            it.is_finished()
+                && !finished.contains(&(it.chars[0], it.chars.len()))
+                && ends.get(&it.chars[0]) == Some(&false)
+        });
+        let within = BTreeSet::from_iter(joined.iter().flat_map(|it| &it.chars).copied());
+        cuts.retain(|it| {
+            !within.contains(&it.chars[0]) || it.letters[0].is_uppercase() && it.is_finished()
+        });
+        joined.into_iter().chain(cuts).collect()
     }
 
     /// The moves of those cuts that have been typed out again, or pasted in other words.
@@ -155,7 +185,7 @@ impl Author<'_> {
         recent: &[Piece],
         cuts: &[&Clipping],
         typed: &[(Clipping, bool)],
-        pastes: Vec<&Clipping>,
+        pastes: &[&Clipping],
         first: Op,
         homes: &Homes,
     ) -> Vec<Move> {

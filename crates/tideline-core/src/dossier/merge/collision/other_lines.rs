@@ -9,7 +9,7 @@ use super::{
     inquiry::Inquiry,
     list::items_in,
     loss::Loss,
-    sentence::{is_open_ended, is_space},
+    sentence::{ends_item, is_open_ended, is_space},
     stretch::Sight,
 };
 use crate::{
@@ -174,8 +174,9 @@ impl Inquiry<'_> {
     }
 }
 
-/// Whether a line is a row, or begins and ends as sentences do.
+/// Whether a line is a row or an item of a list, or begins and ends as sentences do.
 pub(super) fn is_whole(line: &[char]) -> bool {
     line.contains(&'\t')
+        || ends_item(line)
         || line.first().is_some_and(|it| !it.is_lowercase()) && !is_open_ended(line)
 }

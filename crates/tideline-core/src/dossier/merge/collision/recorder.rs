@@ -186,6 +186,8 @@ impl Recorder {
             let is_overtaken = self.is_overtaken(dossier, &changed);
             self.count_as_planned(&stretch, &cells, &mut changed);
             contributions.extend(changed);
+            let claims = stretch.claims.iter().map(|it| Contribution::of(dossier, it.1));
+            contributions.extend(claims);
             // Whoever deletes a moved sentence must say whether they knew of another copy, wherever that is.
             let mut moves = stretch.notes.iter().filter_map(|it| dossier.move_of(it.1));
             if moves.any(|it| {

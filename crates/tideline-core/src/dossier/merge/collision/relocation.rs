@@ -202,6 +202,7 @@ impl Inquiry<'_> {
             text,
             offsets,
             chars,
+            elsewhere: Vec::new(),
         })
     }
 

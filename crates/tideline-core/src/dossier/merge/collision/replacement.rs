@@ -9,7 +9,7 @@ use super::{
     change::{Cells, hull, overlap},
     inquiry::Inquiry,
     moves::is_stop,
-    sentence::is_space,
+    sentence::{ends_item, is_space},
     stretch::{Reading, Sight},
 };
 use crate::Side;
@@ -56,9 +56,17 @@ pub(super) fn parts_of(
     reading: &Reading,
     sentence: &Range<usize>,
 ) -> impl Iterator<Item = Range<usize>> {
-    parts(&reading.letters, sentence.clone(), |one, next| {
+    let all = parts(&reading.letters, sentence.clone(), |one, next| {
         is_stop(one) && is_space(next) || next == '\n'
-    })
+    });
+    let mut all = Vec::from_iter(all);
+    // The "and" after an item of a list is a part of that.
+    all.dedup_by(|next, last| {
+        let is_end = next.len() <= 3 && ends_item(&reading.letters[last.start..next.end]);
+        last.end = if is_end { next.end } else { last.end };
+        is_end
+    });
+    all.into_iter()
 }
 
 /// Some letters, cut wherever a part `ends` between two of them, and without the space that each begins with.

@@ -107,6 +107,8 @@ impl Dossier {
                     let changed = stretch
                         .contributions(&stretch.surroundings_of(excerpt, sentence..sentence + 1));
                     notes.contributions.extend(stretch.branches.iter().copied().zip(changed));
+                    let claims = stretch.claims.iter().map(|it| Contribution::of(self, it.1));
+                    notes.contributions.extend(claims);
                     let inquiry = Inquiry::new(&stretch, excerpt, sentence);
                     notes.marks.extend(inquiry.marks_between_restored(
                         &flipped,

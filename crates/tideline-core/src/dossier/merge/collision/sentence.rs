@@ -3,7 +3,8 @@
 //!
 //! A sentence ends at a full stop, question mark or exclamation mark that has a space after it and
 //! after any closing quotes, unless that is the stop of an abbreviation or an initial. It also ends
-//! at the end of a line, unless the line may be prose that was wrapped by hand. Where that is a
+//! at the end of a line, unless the line may be prose that was wrapped by hand, and does not end as an item
+//! of a list does: in ":", ";", "; and" or "; or". Where that is a
 //! guess, the sentence goes on: a wrong join costs a needless mark, but a wrong cut hides one.
 
 use std::ops::Range;
@@ -86,9 +87,22 @@ fn ends_between(text: &[char], space: &[char], next: char) -> bool {
     let has_stop = ends_in_stop(text, next);
     match space.iter().filter(|&&it| it == '\n').count() {
         0 => has_stop && !may_be_short_form(text, next),
-        1 => has_stop || !is_wrapped(text, next),
+        1 => has_stop || ends_item(text) || !is_wrapped(text, next),
         _ => true,
     }
+}
+
+/// Whether a line ends as the lead of a list does, or one of its items.
+pub(super) fn ends_item(text: &[char]) -> bool {
+    matches!(text, [.., ':' | ';'] | [.., ';', ' ', 'a', 'n', 'd'] | [.., ';', ' ', 'o', 'r'])
+}
+
+/// Whether two sentences of a text were read as one before [`ends_item`] parted them.
+pub(super) fn ran_on(text: &[char], one: &Range<usize>, next: &Range<usize>) -> bool {
+    let (before, letter) =
+        (&text[one.end.saturating_sub(CONTEXT_CHARS)..one.end], text[next.start]);
+    let newlines = text[one.end..next.start].iter().filter(|&&it| it == '\n');
+    newlines.count() == 1 && ends_item(before) && is_wrapped(before, letter)
 }
 
 /// Whether a text ends in a stop that is not known to be an abbreviation's, given the `next` letter.
@@ -111,7 +125,7 @@ fn may_be_short_form(text: &[char], next: char) -> bool {
 
 /// Whether a text ends in none of the signs that close a sentence or an item of a list.
 pub(super) fn is_open_ended(text: &[char]) -> bool {
-    !ends_in_stop(text, 'A') && text.last().is_some_and(|it| !matches!(it, ';' | ':' | '|'))
+    !ends_in_stop(text, 'A') && !ends_item(text) && text.last().is_some_and(|&it| it != '|')
 }
 
 /// Whether a line is long enough to have been wrapped, and breaks off in what may be mid-sentence. By
@@ -203,6 +217,13 @@ mod tests {
         assert_eq!(cut(&wrapped.join("\n")), wrapped);
         let lines = ["Terms", "Rent 400", "Buy milk and", "- line 1", "line 2"];
         assert_eq!(cut(&lines.join("\n")), lines);
+    }
+
+    #[test]
+    fn each_item_of_a_list_is_a_sentence() {
+        let items =
+            ["The Tenant shall pay:", "a charge of £3,200;", "the rates; or", "a fee; and", "tax."];
+        assert_eq!(cut(&items.join("\n")), items);
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub(super) struct Stretch<'a> {
     pub branches: Vec<BranchId>,
     /// The marks, choices and notes of moves that count, each after the index of its character.
     pub notes: Vec<(usize, Op)>,
+    /// The claims that count, each after some of the cells that it names.
+    pub claims: Vec<(Cells, Op)>,
     /// Whether more counted edits deleted one character than [`limits::SIDES`]. Many of the changes
     /// are then left out, so that deleting a long text again and again costs a reader little.
     pub is_crowded: bool,
@@ -110,6 +112,7 @@ impl<'a> Stretch<'a> {
             changes: Vec::with_capacity(spans.len() * 3 / 2),
             branches: Vec::new(),
             notes: Vec::new(),
+            claims: Vec::new(),
             is_crowded: false,
             counted_chars: 0,
             has_more: ends.map(|it| it.is_some()),
@@ -172,6 +175,14 @@ impl<'a> Stretch<'a> {
                     self.steps_left = self.steps_left.checked_sub(NOTE_STEPS)?;
                     self.notes.push((self.chars.len() + (char - chars.start) as usize, op));
                 }
+            }
+        }
+        for (claimed, op) in self.dossier.claims_at(chars.clone()) {
+            reader.spend(LOOKUP_STEPS)?;
+            if verdicts.counts(graph, op) {
+                self.steps_left = self.steps_left.checked_sub(claimed.len())?;
+                let first = self.chars.len() + (claimed.start - chars.start) as usize;
+                self.claims.push((first..first + claimed.len(), op));
             }
         }
         Some(())
@@ -244,7 +255,7 @@ impl<'a> Stretch<'a> {
     pub fn everything(&self) -> Vec<(BranchId, Contribution)> {
         let changes = self.contributions(&(0..self.chars.len()));
         let mut all = BTreeMap::from_iter(self.branches.iter().copied().zip(changes));
-        for &(_, note) in &self.notes {
+        for note in self.notes.iter().map(|it| it.1).chain(self.claims.iter().map(|it| it.1)) {
             let (branch, seq) = self.dossier.graph.position(note);
             let last = &mut all.entry(branch).or_default().last_counted;
             *last = Some((seq, note)).max(*last);

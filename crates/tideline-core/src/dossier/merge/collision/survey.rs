@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use super::{
     Collision,
     excerpt::Excerpt,
-    inquiry::{examine, fingerprint_of},
+    inquiry::{Inquiry, examine, fingerprint_of},
     marks::places_of,
     reader::Reader,
 };
@@ -236,7 +236,7 @@ impl Dossier {
     pub fn collisions(&self) -> Vec<Collision> {
         let order = |root, position| (self.graph.id(self.graph.origin(root).0), position);
         let mut places = Vec::from_iter(Survey::of(self).places());
-        let mut all = self.stale_moves(&mut places);
+        let mut all = self.collisions_of_lines(&mut places);
         places.sort_by_cached_key(|&first| order(self.root_of(first), self.position_of(first)));
         all.extend(self.collisions_at(places.into_iter()).map(|(_, collision)| collision));
         all.sort_by_cached_key(|it| order(it.root, it.positions.start));
@@ -258,13 +258,15 @@ impl Dossier {
                     (0..excerpt.sentences.len()).find(|&it| excerpt.positions(it).contains(&at))?;
                 let narrow = excerpt.narrow(self, sentence, reader)?;
                 let present = fingerprint_of(excerpt.text(sentence));
-                let is_chosen =
-                    narrow.notes.iter().any(|&(_, op)| match self.graph.piece(op).effect() {
+                let cells = Inquiry::new(&narrow, &excerpt, sentence).with_gaps;
+                let is_chosen = narrow.notes.iter().filter(|it| cells.contains(&it.0)).any(
+                    |&(_, op)| match self.graph.piece(op).effect() {
                         Effect::Edit(Edit::Choose { text, marks, .. }) => {
                             (*text == present || !marks.is_empty()) && matters(op)
                         }
                         _ => false,
-                    });
+                    },
+                );
                 Some(is_chosen || examine(&narrow, &excerpt, sentence, reader).is_collision)
             });
         answer == Some(true)

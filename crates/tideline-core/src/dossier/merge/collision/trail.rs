@@ -39,6 +39,11 @@ pub(super) struct Copies {
 store_fields!(Copies { by_cut, of_lines });
 
 impl Copies {
+    /// The notes that name a cut.
+    pub fn notes_of(&self, cut: Op) -> impl Iterator<Item = Op> {
+        self.by_cut.range((cut, Op(0))..=(cut, Op(u32::MAX))).map(|it| it.1)
+    }
+
     pub fn take_in(&mut self, op: Op, effect: &Effect) {
         match effect {
             Effect::Edit(Edit::Moved(moved)) if !moved.is_untraced() => {
@@ -250,8 +255,8 @@ impl Dossier {
     /// The counted notes of moves that the author of a cut has signed for it.
     pub(super) fn notes_of_cut(&self, cut: Op) -> impl Iterator<Item = Op> {
         let graph = &self.graph;
-        let notes = self.collision_index.copies.by_cut.range((cut, Op(0))..=(cut, Op(u32::MAX)));
-        let counted = notes.map(|it| it.1).filter(|&it| self.verdicts.counts(graph, it));
+        let counted =
+            self.collision_index.copies.notes_of(cut).filter(|&it| self.verdicts.counts(graph, it));
         counted.filter(move |&it| graph.author(it) == graph.author(cut))
     }
 

@@ -336,6 +336,7 @@ impl<'a> Vetting<'a> {
             text: self.inquiry.stretch.dossier.spell(&chars),
             offsets: self.inquiry.offsets_in_order(letters.iter().map(|it| it.kept)),
             chars,
+            elsewhere: Vec::new(),
         }
     }
 }

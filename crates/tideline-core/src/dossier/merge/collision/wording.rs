@@ -15,7 +15,7 @@ use super::{
 use crate::{Char, Key, Op, limits};
 
 /// What can be chosen in place of a [collision](crate::Collision).
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Wording {
     /// Who left it so.
     pub authors: Vec<Key>,
@@ -25,6 +25,8 @@ pub struct Wording {
     pub(super) offsets: Vec<Option<u32>>,
     /// For each of its letters, the character that it is read from.
     pub chars: Vec<Char>,
+    /// How they had each of the collision's [other passages](crate::Collision::elsewhere), by the same characters.
+    pub elsewhere: Vec<Vec<Char>>,
 }
 
 impl Inquiry<'_> {
@@ -128,6 +130,7 @@ impl Inquiry<'_> {
             text: cells.iter().map(|&cell| stretch.letter(cell)).collect(),
             offsets: self.offsets_in_order(cells.iter().copied().map(Some)),
             chars: cells.iter().map(|&cell| stretch.chars[cell]).collect(),
+            elsewhere: Vec::new(),
         }
     }
 

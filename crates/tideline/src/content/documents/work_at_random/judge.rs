@@ -41,7 +41,8 @@ impl Screen {
     pub fn lines(&self) -> Vec<(&str, bool)> {
         let places = self.cards.iter().flat_map(|card| {
             let others = card.left_behind.iter().map(|it| (it.at, &it.text));
-            others.chain([(card.at, &card.text)])
+            let passages = card.elsewhere.iter().map(|it| (it.at, &it.text));
+            others.chain(passages).chain([(card.at, &card.text)])
         });
         let places =
             Vec::from_iter(places.map(|(at, text)| (at as usize, at as usize + text.len())));
@@ -59,6 +60,8 @@ impl Screen {
 pub fn quoted(card: &Collision) -> String {
     let wordings = card.wordings.iter().map(|it| it.text.as_str());
     let others = card.left_behind.iter().map(|it| it.text.as_str());
+    let passages = card.wordings.iter().flat_map(|it| &it.elsewhere).chain(&card.elsewhere);
+    let others = others.chain(passages.map(|it| it.text.as_str()));
     Vec::from_iter(wordings.chain(others).chain([card.text.as_str()])).join("\n")
 }
 

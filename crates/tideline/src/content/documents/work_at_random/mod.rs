@@ -173,6 +173,8 @@ impl Story {
             marked.push(around(card.at, &card.text));
             marked.extend(card.left_behind.iter().map(|it| around(it.at, &it.text)));
             marked.extend(card.wordings.iter().map(|it| it.text.as_str()));
+            let passages = card.wordings.iter().flat_map(|it| &it.elsewhere).chain(&card.elsewhere);
+            marked.extend(passages.map(|it| it.text.as_str()));
         }
         for name in
             self.names().into_iter().filter(|name| !marked.iter().any(|it| it.contains(name)))

@@ -256,7 +256,9 @@ impl Story {
         self.plant(who, true);
         let (after, clauses) = (self.screen(who), &self.judge.clauses);
         let on_card = clauses.words_in(&quoted(card));
-        let chosen = clauses.words_in(wording.map_or(&card.text, |it| &card.wordings[it].text));
+        let mut chosen = clauses.words_in(wording.map_or(&card.text, |it| &card.wordings[it].text));
+        let passages = wording.iter().flat_map(|&it| &card.wordings[it].elsewhere);
+        chosen.extend(passages.flat_map(|it| clauses.words_in(&it.text)));
         if wording.is_none() {
             let kept = before.lines().into_iter().filter(|it| it.1);
             self.judge.accepted.extend(kept.flat_map(|it| clauses.words_in(it.0)));
@@ -450,7 +452,6 @@ const ANYTHING: Genre = Genre {
 };
 
 #[test]
-#[should_panic(expected = "wrong text")] // Known bug.
 fn typing_leaves_no_wrong_text_whatever_is_chosen() {
     play_all(TYPING, 150, true);
 }
@@ -461,7 +462,6 @@ fn edits_and_moves_made_apart_leave_no_wrong_text_unmarked() {
 }
 
 #[test]
-#[should_panic(expected = "wrong text")] // Known bug.
 fn edits_and_moves_made_apart_leave_no_wrong_text_whatever_is_chosen() {
     play_all(APART, 300, true);
 }

@@ -23,7 +23,7 @@ pub(super) struct Line {
 
 /// Some slots, and what takes their place: each letter, with the character that it is read from if any.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Hunk {
+pub(in crate::dossier::merge::collision) struct Hunk {
     pub slots: Range<u32>,
     pub letters: Vec<(char, Option<Char>)>,
 }
@@ -268,7 +268,11 @@ impl Inquest<'_, '_> {
 
 impl crate::Dossier {
     /// The letter in a slot. The root stands for the newline before the first line.
-    pub(super) fn letter_in(&self, root: Char, slot: u32) -> Option<char> {
+    pub(in crate::dossier::merge::collision) fn letter_in(
+        &self,
+        root: Char,
+        slot: u32,
+    ) -> Option<char> {
         let char = slot.checked_sub(1).map_or(Some(root), |it| self.char_at(root, it));
         char.map(|it| self.letter(it))
     }

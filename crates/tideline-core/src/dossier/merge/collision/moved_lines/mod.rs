@@ -31,7 +31,8 @@ use std::{
     ops::Range,
 };
 
-pub(super) use settling::Settlement;
+pub(super) use merging::Hunk;
+pub(super) use settling::{Settlement, hunks_of};
 pub(super) use stale::Stale;
 
 use super::{Trail, moves::is_insertion, trail::NOTE_STEPS};

@@ -60,11 +60,11 @@ impl Dossier {
         }
         let rewrites = documents.into_iter().map(|(document, hunks)| {
             let originals = if document == root { originals } else { &[] };
-            self.rewrite_by(document, hunks, originals, &stale.note)
+            self.rewrite_by(document, hunks, Some((originals, &stale.note)))
         });
         let covered = stale.covered.iter().map(|it| self.plan_choice(it, Ruling::MERGED));
         Ok(Settlement {
-            notes: [&[stale.note.op], &stale.inner_notes[..]].concat(),
+            notes: stale.notes(),
             at: collision.landmark,
             sides: collision.sides.clone(),
             covered: covered.collect::<Result<_, _>>()?,
@@ -74,20 +74,29 @@ impl Dossier {
         })
     }
 
-    /// What carries out some hunks. Their letters have the formats of the characters that they are read from,
-    /// and the copies of some `originals` are given the formats that those got apart from a move.
+    /// What carries out some hunks. Their letters have the formats of the characters that they are read from.
+    pub(in crate::dossier::merge::collision) fn rewrite_of(
+        &self,
+        root: Char,
+        hunks: Vec<Hunk>,
+    ) -> Result<Rewrite, ActError> {
+        self.rewrite_by(root, hunks, None)
+    }
+
+    /// The same, where the copies of some originals are also given the formats that those got apart from a move.
     fn rewrite_by(
         &self,
         root: Char,
         hunks: Vec<Hunk>,
-        originals: &[(u32, Char)],
-        note: &Note,
+        moved: Option<(&[(u32, Char)], &Note)>,
     ) -> Result<Rewrite, ActError> {
         let (mut layers, mut formats, mut changes) = (Layers::new(self), Vec::new(), Vec::new());
-        let (mut originals, mut added, mut removed) = (originals.iter().peekable(), 0, 0);
+        let originals =
+            moved.into_iter().flat_map(|(all, note)| all.iter().map(move |it| (it.0, it.1, note)));
+        let (mut originals, mut added, mut removed) = (originals.peekable(), 0, 0);
         let end = Hunk { slots: u32::MAX..u32::MAX, letters: Vec::new() };
         for Hunk { slots, letters } in joined(hunks).iter().chain([&end]) {
-            while let Some(&(slot, original)) = originals.next_if(|it| it.0 < slots.end) {
+            while let Some((slot, original, note)) = originals.next_if(|it| it.0 < slots.end) {
                 let missed = self.missed_formats(&mut layers, note, (root, slot), original);
                 let kept = missed.into_iter().filter(|it| {
                     slot < slots.start && !is_start(it.attribute, self.value_of(it.format))
@@ -161,7 +170,11 @@ fn is_start(attribute: Attribute, value: &str) -> bool {
 }
 
 /// The hunks for changes to the bytes of a text that starts at a position.
-fn hunks_of(text: &str, start: u32, changes: &[(Range<usize>, &str)]) -> Vec<Hunk> {
+pub(in crate::dossier::merge::collision) fn hunks_of(
+    text: &str,
+    start: u32,
+    changes: &[(Range<usize>, &str)],
+) -> Vec<Hunk> {
     let (mut done, mut slot) = (0, start + 1);
     let mut slot_at = |byte| {
         slot += text[std::mem::replace(&mut done, byte)..byte].chars().count() as u32;

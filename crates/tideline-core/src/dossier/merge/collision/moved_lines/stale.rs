@@ -33,9 +33,16 @@ pub(in crate::dossier::merge::collision) struct Stale {
     /// Those of the remains that only a wording removes: whole lines, and any that are in the marked text.
     pub(super) staying: BTreeSet<Char>,
     /// The first and last characters of each line of the source that has been found in the copy.
-    sources: Vec<[Char; 2]>,
+    pub sources: Vec<[Char; 2]>,
     /// The marked sentences, here and at the old place, that have nothing else wrong with them.
-    pub(super) covered: Vec<Collision>,
+    pub covered: Vec<Collision>,
+}
+
+impl Stale {
+    /// The notes that a choice must name to settle it.
+    pub(in crate::dossier::merge::collision) fn notes(&self) -> Vec<Op> {
+        [&[self.note.op], &self.inner_notes[..]].concat()
+    }
 }
 
 /// The old places of some moved lines, taken together. One sentence may hold the remains of several moves.
@@ -86,9 +93,11 @@ impl Parties {
 }
 
 impl Dossier {
-    /// The moved lines that lack a colleague's changes, given the [places](crate::Survey::places) that a
-    /// survey of this version found. It removes the places that those lines stand for.
-    pub fn stale_moves(&self, places: &mut Vec<Char>) -> Vec<Collision> {
+    /// The moved lines that lack a colleague's changes. It removes the `places` that those lines stand for.
+    pub(in crate::dossier::merge::collision) fn stale_moves(
+        &self,
+        places: &mut Vec<Char>,
+    ) -> Vec<Collision> {
         let mut moves = self.outermost(self.read_moved_lines(|it| it.collision()));
         if moves.is_empty() {
             return moves;
@@ -202,21 +211,23 @@ impl Dossier {
 }
 
 impl Collision {
-    /// Whether it is whole lines that were moved, and not a sentence.
+    /// Whether it is whole lines, and not a sentence.
     pub fn is_of_lines(&self) -> bool {
-        self.lines.is_some()
+        self.lines.is_some() || self.tangle.is_some()
     }
 
     /// What colleagues typed in those lines that still shows at their old place, in reading order.
     pub fn remains(&self) -> &[Char] {
-        self.lines.as_ref().map_or(&[], |it| &it.remains)
+        let of_tangle = || self.tangle.as_ref().map(|it| &it.remains[..]);
+        self.lines.as_ref().map(|it| &it.remains[..]).or_else(of_tangle).unwrap_or_default()
     }
 
     /// Those of them that a ruling removes. Whole lines go only if a wording takes them along.
     pub fn cleared_by(&self, ruling: Ruling) -> Vec<Char> {
         let stays = |char| {
             matches!(ruling, Ruling::Changed(_))
-                && self.lines.as_ref().is_some_and(|it| it.staying.contains(char))
+                && (self.lines.as_ref().is_some_and(|it| it.staying.contains(char))
+                    || self.tangle.as_ref().is_some_and(|it| !it.strays.contains(char)))
         };
         self.remains().iter().filter(|it| !stays(it)).copied().collect()
     }
@@ -373,12 +384,7 @@ impl Inquest<'_, '_> {
                 None if hunks.is_empty() && remains.is_empty() => {}
                 None => {
                     all.insert(text.clone(), hunks);
-                    wordings.push(Wording {
-                        authors,
-                        text,
-                        offsets: Vec::new(),
-                        chars: Vec::new(),
-                    });
+                    wordings.push(Wording { authors, text, ..Wording::default() });
                 }
             }
         }
