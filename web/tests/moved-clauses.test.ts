@@ -215,3 +215,30 @@ test("two people who add footnotes at once, one at the very end, get two footnot
   ]);
   expect((await office.ask(laptops[0], "collisions")).total).toBe(0);
 });
+
+for (const typesBetween of [false, true])
+  test(`a figure that is typed ${typesBetween ? "between a cut and its paste" : "across a move"} stays whole`, async ({
+    office,
+  }) => {
+    const [ann, ben] = await office.found(
+      "Sand is washed.\nThe price is £13 a load.\nLoads end at five.\nLaw.",
+      { Ben: "editor" },
+    );
+    const [anns, bens] = [await office.open(ann), await office.open(ben)];
+    await type(bens, "Control+Home ArrowDown End" + " ArrowLeft".repeat(" a load.".length));
+    await bens.keyboard.type(",");
+    await expect(sheet(anns)).toContainText("£13, a load.");
+    await type(anns, "Control+Home ArrowDown");
+    if (typesBetween) {
+      await type(anns, "Shift+ArrowDown Control+x");
+      await expect(sheet(bens)).not.toContainText("price");
+      await bens.keyboard.type("75");
+      await expect(sheet(anns)).toContainText("75");
+      await type(anns, "Control+End Home Control+v");
+    } else await type(anns, "Alt+ArrowDown");
+    await expect(sheet(bens)).toContainText(/five\.\s*The price/);
+    await bens.keyboard.type(typesBetween ? "0" : "750");
+    const right = "Sand is washed.\nLoads end at five.\nThe price is £13,750 a load.\nLaw.";
+    await expect.poll(() => office.text(ann)).toBe(right);
+    expect((await office.ask(ann, "collisions")).total).toBe(0);
+  });

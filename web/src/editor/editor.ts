@@ -25,6 +25,7 @@ import { type Screen, Writer } from "../text/writer";
 import { composition, disturbsComposition } from "./composition";
 import { type AtCursor, formattingAtCursor } from "./cursor";
 import { offerFocus } from "./focus";
+import { Follower } from "./following";
 import { type Heading, headingsOf } from "./headings";
 import { History } from "./history";
 import {
@@ -79,6 +80,7 @@ export class Editor implements Screen {
   readonly writer: Writer;
 
   private history = new History();
+  private readonly follower = new Follower();
   private collisions: Collision[] = [];
   private view?: EditorView;
   private stopFollowingMode?: () => void;
@@ -217,6 +219,7 @@ export class Editor implements Screen {
         this.history.record(edit);
         this.writer.edit(edit.changes, edit.state.field(formatted).set);
       }
+      for (const own of all.filter((it) => !it.annotation(fromPeer))) this.follower.record(own);
       view.update(all);
     };
     const view = new EditorView({ state, parent: this.parent, dispatchTransactions });
@@ -246,9 +249,13 @@ export class Editor implements Screen {
 
   change(changes: ChangeSet, formatting: Formatting, continues = false) {
     const [effects, annotations] = [showFormatting.of(formatting), fromPeer.of(true)];
-    const selection = continues ? this.view?.state.selection.map(changes, 1) : undefined;
+    const followed = this.view && this.follower.follow(this.view.state, changes);
+    const continued = continues ? this.view?.state.selection.map(changes, 1) : undefined;
+    const selection = followed ?? continued;
     this.view?.dispatch({ changes, selection, effects, annotations, filter: false });
     this.history.map(changes);
+    // The writer is still taking in the change, and cannot yet be given an edit.
+    if (followed) queueMicrotask(() => this.follower.arrive(this.view!));
     // A collision can be heard of before the last of its text.
     if (this.collisions.length) this.markCollisions(this.collisions);
   }
@@ -316,6 +323,7 @@ export class Editor implements Screen {
       ]),
       EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),
       EditorView.contentAttributes.of({ spellcheck: "true" }),
+      EditorView.inputHandler.of((view, _from, _to, text) => this.follower.typeAside(view, text)),
       transfers(this.dossier),
       labelWarning((warning) => (this.dossier.notices.message.value = warning)),
       editingRules,
