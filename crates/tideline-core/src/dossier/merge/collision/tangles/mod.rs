@@ -20,6 +20,7 @@ mod version;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     rc::Rc,
 };
 
@@ -240,7 +241,27 @@ impl Dossier {
             }
             found.extend(cards);
         }
-        places.retain(|&it| !covered.contains(&Cause::Sentence(it)));
+        // A sentence that reads as nobody wrote it keeps its own card, unless another shows it.
+        let mut passages = BTreeMap::new();
+        for card in &found {
+            let all = card.elsewhere.iter().cloned().chain([(card.root, card.positions.clone())]);
+            passages.extend(all.map(|(root, it)| ((root, it.start), it.end)));
+        }
+        let is_shown = |root: Char, positions: &Range<u32>| {
+            passages
+                .range((root, 0)..=(root, positions.end))
+                .next_back()
+                .is_some_and(|it| positions.start <= *it.1)
+        };
+        let reader = &mut Reader::unlimited();
+        places.retain(|&first| {
+            let (root, at) = (self.root_of(first), self.position_of(first));
+            !covered.contains(&Cause::Sentence(first))
+                || !is_shown(root, &(at..at))
+                    && self
+                        .describe(root, at..at + 1, reader)
+                        .is_some_and(|it| it.is_merged && !is_shown(root, &it.positions))
+        });
         let moves =
             moves.into_iter().enumerate().filter(|it| !covered.contains(&Cause::Move(it.0)));
         found.extend(moves.map(|it| it.1));

@@ -89,7 +89,13 @@ impl Dossier {
             let at = self.position_of(first);
             self.describe(self.root_of(first), at..at + 1, reader)
         };
-        let described = Vec::from_iter(tangle.sentences.iter().filter_map(describe));
+        let mut described = Vec::from_iter(tangle.sentences.iter().filter_map(describe));
+        described.retain(|Collision { root, positions, is_merged, .. }| {
+            let shows = |it: &(Char, Range<u32>)| {
+                it.0 == *root && it.1.start <= positions.end && positions.start < it.1.end
+            };
+            !is_merged || tangle.passages.iter().any(shows)
+        });
         let mut unmarked = Vec::new();
         for (root, slots) in &tangle.passages {
             let positions = slots.start.saturating_sub(1)..slots.end.min(self.length(*root));
