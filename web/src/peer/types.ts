@@ -2023,6 +2023,8 @@ export interface components {
             document: string;
             /** @description That document's name. */
             document_name: string;
+            /** @description The other passages that one choice settles with it, in any document. */
+            elsewhere?: components["schemas"]["Elsewhere"][];
             /** @description Whether someone changed it after seeing an edit that no longer counts. */
             follows_exclusion: boolean;
             /** @description Whether someone moved it here while another changed it where it was. */
@@ -2343,6 +2345,22 @@ export interface components {
             people: components["schemas"]["Change"][];
             /** @description Those that would count again. */
             restored: components["schemas"]["Work"][];
+        };
+        /** @description Whole lines that are part of a collision, away from its `text`. */
+        Elsewhere: {
+            /**
+             * Format: int32
+             * @description Their position in its present text.
+             */
+            at: number;
+            /** @description The id of their document. */
+            document: string;
+            /** @description That document's name. */
+            document_name: string;
+            /** @description The start and end of each stretch of `text` that is struck out, in code points. */
+            struck?: number[][];
+            /** @description How they read. */
+            text: string;
         };
         /** @description Two ways to let a browser in. Each works once, within ten minutes. */
         Entry: {
@@ -4188,6 +4206,8 @@ export interface components {
         Wording: {
             /** @description Who. There are several if they left it the same. */
             authors: components["schemas"]["Person"][];
+            /** @description How they had each of the collision's passages `elsewhere`, in the same order. */
+            elsewhere?: components["schemas"]["Elsewhere"][];
             /** @description The start and end of each stretch of `text` that is struck out, in code points. */
             struck?: number[][];
             /** @description The text, which is blank if they deleted the sentence. */
@@ -4268,6 +4288,7 @@ export type DocumentText = components['schemas']['DocumentText'];
 export type Droppable = components['schemas']['Droppable'];
 export type Edit = components['schemas']['Edit'];
 export type Effects = components['schemas']['Effects'];
+export type Elsewhere = components['schemas']['Elsewhere'];
 export type Entry = components['schemas']['Entry'];
 export type EntryCode = components['schemas']['EntryCode'];
 export type Event = components['schemas']['Event'];
