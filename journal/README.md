@@ -59,6 +59,8 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [New acts](new-acts.md) | A random salt keeps a restored home from signing a forgotten operation again |
 | [Positions](positions.md) | A past version is a set of ids, whatever is set aside |
 | [Which line is which](pairing-passages.md) | An import pairs whole passages before it compares words |
+| [What an import claims](import-claims.md) | Any comparison will do, if the import claims the cells that it is unsure of |
+| [The standing check](standing-check.md) | Random drafting is judged by what people meant, and no rate of failure is allowed |
 | [Stale files](stale-files.md) | A home remembers its exports and imports, and asks about a file that is not what its folder says |
 | [Invitations](invitations.md) | A link carries a secret and grants nothing; the admin's own peer makes it expire and work once |
 | [Names](names.md) | A name is content that only an admin seat can set; likenesses warn and never decide |

@@ -6,4 +6,6 @@
 
 **Cause.** tideline content/diff/pairing.rs `changes_label` takes a word with a number for an amount, so neither line is followed, and each is corrected into the other.
 
-**Open.** The story is `wrong/import_gives_a_comment_to_another_invoice`.
+**Fix.** Only a passage that begins with its figure is taken for an amount, so both lines are followed as moves. Where a commented line is still corrected into another, it is [marked](../import-claims.md).
+
+**Test.** The story is `wrong/import_gives_a_comment_to_another_invoice`.

@@ -6,4 +6,6 @@
 
 **Cause.** tideline content/diff replaces the two words and keeps the daggers, and content/carried_formats leaves a kept dagger its note.
 
-**Open.** The story is `wrong/import_gives_two_phrases_each_others_footnotes`.
+**Fix.** A sign that keeps its note, while the word that it followed now has another, is [marked](../import-claims.md), and the import says so.
+
+**Test.** The story is `wrong/import_gives_two_phrases_each_others_footnotes`.

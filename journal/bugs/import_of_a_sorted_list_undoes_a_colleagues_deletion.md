@@ -6,4 +6,6 @@
 
 **Cause (likely).** tideline content/diff corrects the figures in place since it began to weigh labels, so his is not known to have moved.
 
-**Open.** The story is `wrong/import_of_a_sorted_list_undoes_a_colleagues_deletion`.
+**Fix.** The import [claims](../import-claims.md) the cells between which a word may have moved, so his unseen deletion there is marked.
+
+**Test.** The story is `wrong/import_of_a_sorted_list_undoes_a_colleagues_deletion`.

@@ -6,4 +6,6 @@
 
 **Cause.** tideline content/diff/anchors.rs keeps the label and types the figure again, and a deletion of one word that has moved within its line is not marked.
 
-**Open.** The story is `wrong/import_of_swapped_columns_undoes_a_colleagues_deletion`.
+**Fix.** The import [claims](../import-claims.md) the cells between which a word may have moved, so his unseen deletion there is marked.
+
+**Test.** The story is `wrong/import_of_swapped_columns_undoes_a_colleagues_deletion`.

@@ -6,4 +6,6 @@
 
 **Cause.** tideline content/diff/anchors.rs prefers a word with a colon to two words, so the name is typed again.
 
-**Open.** The story is `wrong/import_revives_a_struck_name_that_passes_a_label`.
+**Fix.** A line that gains most of a struck phrase which has gone is [marked](../import-claims.md), and the import says so.
+
+**Test.** The story is `wrong/import_revives_a_struck_name_that_passes_a_label`.

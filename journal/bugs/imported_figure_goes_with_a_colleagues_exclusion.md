@@ -6,12 +6,12 @@
 
 **Cause.** An import signs nothing for a change that the document has already, whoever made it.
 
-**Fix.** An import that saves a document also signs, as having seen it, each deletion of words that only colleagues have made, in a line that reads as the file does. After the exclusion the old figure stays deleted, the sentence is marked, and her wording is on offer.
+**Fix.** The import signs an *adoption*: a claim that names the characters of each change which only colleagues have made. If an exclusion undoes one, the place is marked, and her wording is on offer.
+
+The first fix signed his deletions again in her name. It left out words that both only added, whole lines, and a file that needed no change.
 
 Typing his words again in her name would need no mark. It was rejected: two laptops that did so apart would double them, and his folder, comments and formats would be left on deleted characters.
 
-**Cost.** A deletion and a record for each such change.
+**Cost.** A claim and a record for each such import.
 
-**Left open.** Words that both only added, and whole lines that both deleted, still go with his exclusion. So does a shared change in a line that differs otherwise, or in a file that needed no change. They can be restored as his work (`an_addition_that_an_excluded_colleague_made_too_is_still_on_offer`).
-
-**Test.** `a_correction_that_an_excluded_colleague_made_too_is_still_on_offer`. The story `lost/imported_figure_goes_with_a_colleagues_exclusion`.
+**Test.** `a_correction_that_an_excluded_colleague_made_too_is_still_on_offer`, and the three after it. The story `lost/imported_figure_goes_with_a_colleagues_exclusion`.

@@ -94,7 +94,9 @@ pub use dossier::{
     Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source,
     Splice, Survey, Thread, Update, View, Voter, Wording,
 };
-pub use dossier::{Change, Formatting, Replaced, Rewrite, Span, Spans, Styling, style_between};
+pub use dossier::{
+    Change, Concerns, Formatting, Replaced, Rewrite, Span, Spans, Spot, Styling, Tie, style_between,
+};
 pub use dossier::{CrossedReplacement, OwnBars};
 pub use dossier::{
     Naming, RepeatedDocument, RepeatedText, Revision, Revival, RowEdit, UnfinishedChange,
@@ -102,9 +104,9 @@ pub use dossier::{
 pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
-    Action, Anchor, Attachment, Char, Charter, Claim, Digest, Edit, Fingerprint, Founding, Key,
-    Log, Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature, Signer,
-    Transcription, WithheldHub, verify, verify_all,
+    Action, Anchor, Attachment, Char, Charter, Claim, ClaimKind, Digest, Edit, Fingerprint,
+    Founding, Key, Log, Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature,
+    Signer, Transcription, WithheldHub, verify, verify_all,
 };
 pub use operation::{Attribute, Format, Growth};
 pub use pack::{

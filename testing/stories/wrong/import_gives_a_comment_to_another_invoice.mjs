@@ -1,11 +1,9 @@
 #!/usr/bin/env node
-// "Invoice 101" is listed under "Unpaid:", and "Invoice 103", which has a comment, under "Paid:". In an exported file, Ann swaps the two. The comment is then on Invoice 101, and nothing says so.
+// "Invoice 101" is listed under "Unpaid:", and "Invoice 103", which has a comment, under "Paid:". In an exported file, Ann swaps the two. The comment was then on Invoice 101, and nothing said so.
 // With CONTROL=1 she leaves them where they are, and changes the last line.
 // Promise: 67.
 // Right result: the comment stays on Invoice 103.
-// Cause: tideline content/diff/pairing.rs `changes_label` takes a word with a number for an amount, so neither line is followed, and each is corrected into the other.
-// Fails with: the comment is on
-// Known issue: Imports
+// Cause: any word with a number was taken for an amount, so each line was corrected into the other.
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { ask } from "../lib/albums.mjs";
 import { importText } from "../lib/reimports.mjs";

@@ -1,11 +1,9 @@
 #!/usr/bin/env node
-// In an exported file, Ann makes "The rent† and the deposit†" into "The deposit† and the rent†". Each then refers to the other's footnote, and nothing says so.
+// In an exported file, Ann makes "The rent† and the deposit†" into "The deposit† and the rent†". Each then referred to the other's footnote, and nothing said so.
 // With CONTROL=1 they keep their order.
 // Promise: 68, 67.
 // Right result: each sign refers to its own note, or to none with a warning.
-// Cause: tideline content/diff replaces the two words and keeps the daggers, and content/carried_formats leaves a kept dagger its note.
-// Fails with: refers to the other's note
-// Known issue: Imports
+// Cause: the two words were replaced and the signs were kept, with their notes. That is now marked.
 import { desk, spansOf, verdict, FAULT } from "../lib/desk.mjs";
 import { reimport } from "../lib/reimports.mjs";
 verdict(await desk(async (ann) => {

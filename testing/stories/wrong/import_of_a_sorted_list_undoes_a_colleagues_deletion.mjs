@@ -1,11 +1,9 @@
 #!/usr/bin/env node
-// In an exported file, Ann sorts three figures that are listed under a heading. Ben has meanwhile deleted the first figure, and left its dash. It comes back, with no mark.
+// In an exported file, Ann sorts three figures that are listed under a heading. Ben has meanwhile deleted the first figure, and left its dash. It came back, with no mark.
 // With CONTROL=1 she changes only the last line.
 // Promise: 67, 34.
 // Right result: it stays deleted, or is marked.
-// Cause (likely): tideline content/diff corrects the figures in place since it began to weigh labels, so his is not known to have moved.
-// Fails with: the figure that he deleted is back
-// Known issue: Imports
+// Cause: the figures were corrected in place, and nothing said that his had moved.
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { ask, colleague, replace, textOf } from "../lib/albums.mjs";
 import { importText } from "../lib/reimports.mjs";

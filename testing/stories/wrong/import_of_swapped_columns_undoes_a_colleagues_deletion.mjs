@@ -1,11 +1,9 @@
 #!/usr/bin/env node
-// In an exported table, Ann puts a column of figures before the column of labels. Ben has meanwhile emptied one of those cells. His figure comes back, with no mark.
+// In an exported table, Ann puts a column of figures before the column of labels. Ben has meanwhile emptied one of those cells. His figure came back, with no mark.
 // With CONTROL=1 she changes only the last line.
 // Promise: 67, 34.
 // Right result: the cell stays empty, or is marked.
-// Cause: tideline content/diff/anchors.rs keeps the label and types the figure again, and a deletion of one word that has moved within its line is not marked.
-// Fails with: the figure that he deleted is back
-// Known issue: Imports
+// Cause: the figure was typed again, and nothing said that it had moved within its line.
 import { desk, verdict, FAULT } from "../lib/desk.mjs";
 import { ask, colleague, replace, textOf } from "../lib/albums.mjs";
 import { importText } from "../lib/reimports.mjs";

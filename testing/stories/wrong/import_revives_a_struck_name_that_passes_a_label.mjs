@@ -1,11 +1,9 @@
 #!/usr/bin/env node
-// A struck name ends the line "Coming:". In an exported file, Ann moves it to the start of the next line's list, "Absent:". The import makes it live, and says nothing.
+// A struck name ends the line "Coming:". In an exported file, Ann moves it to the start of the next line's list, "Absent:". The import made it live, and said nothing.
 // With CONTROL=1 she leaves it there, and adds another name.
 // Promise: 68, 67.
-// Right result: it stays struck.
-// Cause: tideline content/diff/anchors.rs prefers a word with a colon to two words, so the name is typed again.
-// Fails with: the struck name is live again
-// Known issue: Imports
+// Right result: it stays struck, or the import says that it may not.
+// Cause: the label was kept and the name typed again. That is now marked.
 import { desk, spansOf, verdict, FAULT } from "../lib/desk.mjs";
 import { reimport } from "../lib/reimports.mjs";
 verdict(await desk(async (ann) => {

@@ -99,6 +99,9 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         Some(Misplacement::RepeatedDocument) => {
             "the same document was made on two laptops, and choosing a wording leaves one".into()
         }
+        Some(Misplacement::ImportedFormats) => {
+            "an import may have left striking, a footnote or a comment on the wrong words".into()
+        }
         None => format!("{cause} has left"),
     };
     let mut lines = vec![format!("{id:.12}  In {document_name:?} at {at}, {trouble}:")];

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tideline_harness::Sandbox;
 
 use crate::{
-    colleague, copy_folder, count,
+    colleague, copy_folder,
     folders::{LEASE, change, change_file, exported, marks},
 };
 
@@ -85,27 +85,38 @@ fn a_move_that_a_copy_of_the_folder_has_made_is_not_made_again() -> Result<()> {
     ann.run("import d out")?;
     ben.receive("d", &ann)?;
     change(&ben, "Monday", "Tuesday")?;
-    let operations = count(&ben, "operations")?;
+    let (before, text) = (ben.run("log d")?, ben.run("cat d lease")?);
     ben.run("import d copy")?;
-    assert_eq!(count(&ben, "operations")?, operations, "{}", ben.run("cat d lease")?);
+    for line in ben.run("log d")?.lines().filter(|it| !before.contains(it)) {
+        let signed: serde_json::Value = serde_json::from_str(line)?;
+        let why = ben.json(&format!("why d {}", signed["id"].as_str().context("no id")?))?;
+        assert!(why["note"].is_string(), "more than a note was signed: {why}");
+    }
+    assert_eq!((ben.run("cat d lease")?, marks(&ben)?), (text, 0.into()));
     Ok(())
 }
 
 /// Ann imports two changes, of which Ben has made one too. His work is then excluded.
 fn exclude_a_shared_change(old: &str, new: &str) -> Result<()> {
-    let sandbox = Sandbox::new()?;
-    let (ann, ben, file) = exported(&sandbox)?;
-    let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
-    change(&ben, old, new)?;
-    ann.receive("d", &ben)?;
-    let text = LEASE.replacen(old, new, 1).replace("Monday", "Tuesday");
-    fs::write(&file, &text)?;
-    ann.run("import d out")?;
-    assert_eq!((&ann.run("cat d lease")?, marks(&ann)?), (&text, 0.into()));
-    cat.run("revoke d Ben --yes")?;
-    cat.receive("d", &ann)?;
-    let offered = cat.json("collisions d")?["listed"][0]["wordings"].to_string();
-    assert!(text.lines().take(1).all(|it| offered.contains(it)), "her change is gone: {offered}");
+    for day in ["Tuesday", "Monday"] {
+        let sandbox = Sandbox::new()?;
+        let (ann, ben, file) = exported(&sandbox)?;
+        let cat = colleague(&sandbox, &ann, "Cat", "admin")?;
+        change(&ben, old, new)?;
+        ann.receive("d", &ben)?;
+        let text = LEASE.replacen(old, new, 1).replace("Monday", day);
+        fs::write(&file, &text)?;
+        ann.run("import d out")?;
+        assert_eq!((&ann.run("cat d lease")?, marks(&ann)?), (&text, 0.into()));
+        cat.run("revoke d Ben --yes")?;
+        cat.receive("d", &ann)?;
+        let card = &cat.json("collisions d")?["listed"][0];
+        let id = card["id"].as_str().with_context(|| format!("her change is gone: {new:?}"))?;
+        cat.run(&format!("choose d {id} 1"))?;
+        // A line that is chosen away leaves a blank one.
+        let chosen = cat.run("cat d lease")?.replace("\n\n", "\n");
+        assert_eq!((chosen, marks(&cat)?), (text, 0.into()), "{card}");
+    }
     Ok(())
 }
 
@@ -115,9 +126,18 @@ fn a_correction_that_an_excluded_colleague_made_too_is_still_on_offer() -> Resul
 }
 
 #[test]
-#[should_panic(expected = "her change is gone")] // Known bug.
-fn an_addition_that_an_excluded_colleague_made_too_is_still_on_offer() {
-    exclude_a_shared_change("", "Note: ").unwrap();
+fn an_addition_that_an_excluded_colleague_made_too_is_still_on_offer() -> Result<()> {
+    exclude_a_shared_change("", "Note: ")
+}
+
+#[test]
+fn so_is_a_whole_line_that_both_added() -> Result<()> {
+    exclude_a_shared_change("", "Costs follow the event.\n")
+}
+
+#[test]
+fn so_is_the_deletion_of_a_whole_line() -> Result<()> {
+    exclude_a_shared_change("The pier was sold.\n", "")
 }
 
 #[test]

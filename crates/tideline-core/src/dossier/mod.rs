@@ -75,7 +75,7 @@ pub use formatting::{
 };
 pub use inheritance::{Inheritance, LostRemovals, Source};
 pub use merge::collision::{Choice, Collision, Recorder, Reversal, Ruling, Survey, Wording};
-pub use merge::lines::{Change, Rewrite, Styling, style_between};
+pub use merge::lines::{Change, Concerns, Rewrite, Spot, Styling, Tie, style_between};
 pub(crate) use merge::lines::{GONE, LEAD};
 pub use merge::repeats::{RepeatedDocument, RepeatedText};
 pub use merge::tables::RowEdit;

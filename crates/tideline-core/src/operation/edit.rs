@@ -208,13 +208,24 @@ pub enum Edit {
     Claim(Claim),
 }
 
-/// Text in which a colleague's unseen change is to be marked, whether or not its claimant changed it.
+/// Text that a change concerns, whether or not it inserts or deletes that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
     /// Each lies within one insertion. They stand for the whole cells that they are in.
     pub ranges: Vec<Range<Char>>,
-    /// Whether those cells are settled together, like the two places of a moved line, or each by itself.
-    pub is_one_change: bool,
+    /// What is to be marked there.
+    pub kind: ClaimKind,
+}
+
+/// What a claim asks to have marked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimKind {
+    /// A colleague's unseen change, in each cell by itself.
+    Apart = 0,
+    /// The same, with all its cells settled together, like the two places of a moved line.
+    Together = 1,
+    /// The exclusion of a colleague's change there, which its author would otherwise have made too.
+    Adoption = 2,
 }
 
 impl Claim {
@@ -318,10 +329,10 @@ impl Edit {
                 out.put_byte(9);
                 format.encode(links, out);
             }
-            Self::Claim(Claim { ranges, is_one_change }) => {
+            Self::Claim(Claim { ranges, kind }) => {
                 out.put_byte(13);
                 out.put_list(ranges, |range, out| encode_range(range, links, out));
-                out.put_byte((*is_one_change).into());
+                out.put_byte(*kind as u8);
             }
         }
     }
@@ -376,7 +387,12 @@ impl Edit {
             9 => Self::Format(Format::decode(links, from)?),
             13 => Self::Claim(Claim {
                 ranges: from.list(limits::CLAIMED_RANGES, "a claim", |from| range(links, from))?,
-                is_one_change: from.flag()?,
+                kind: match from.byte()? {
+                    0 => ClaimKind::Apart,
+                    1 => ClaimKind::Together,
+                    2 => ClaimKind::Adoption,
+                    _ => return Err(Malformed::Unknown("kind of claim").into()),
+                },
             }),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })

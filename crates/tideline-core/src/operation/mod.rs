@@ -10,7 +10,7 @@ mod signature;
 mod transcription;
 
 pub use attachment::Attachment;
-pub use edit::{Anchor, Char, Claim, Edit, Fingerprint, Move, Op, Setting, Side};
+pub use edit::{Anchor, Char, Claim, ClaimKind, Edit, Fingerprint, Move, Op, Setting, Side};
 pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};
 pub use hub::WithheldHub;

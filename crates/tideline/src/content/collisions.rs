@@ -418,7 +418,9 @@ fn describe(dossier: &Dossier, place: &Place, collision: &core::Collision) -> Co
         follows_move: collision.follows_move,
         left_behind: remnants(dossier, collision),
         elsewhere,
-        misplacement: None,
+        misplacement: dossier
+            .was_marked_by_import(collision)
+            .then_some(Misplacement::ImportedFormats),
         wordings,
     }
 }

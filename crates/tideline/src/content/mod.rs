@@ -2,6 +2,7 @@
 
 mod carried_formats;
 pub(crate) mod collisions;
+mod concerns;
 pub(crate) mod cut_short;
 pub(crate) mod decoding;
 pub(crate) mod diff;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::Result;
-use tideline_core::{Char, Claim, Dossier, Edit, Op, limits};
+use tideline_core::{Char, Claim, ClaimKind, Dossier, Edit, Op, limits};
 use tideline_core_tests::delivery::restore;
 
 use crate::writer::Writer;
@@ -13,10 +13,10 @@ fn chars(writer: &Writer) -> Vec<Char> {
 }
 
 /// Returns the claims that were signed.
-fn claim(writer: &mut Writer, passage: &[Char], is_one_change: bool) -> Result<Vec<Op>> {
+fn claim(writer: &mut Writer, passage: &[Char], kind: ClaimKind) -> Result<Vec<Op>> {
     let first = writer.dossier.graph().end();
     let mut author = writer.dossier.author(&writer.signer, 0);
-    author.claim(&[passage.into()], is_one_change)?;
+    author.claim(&[passage.into()], kind)?;
     author.seal()?.commit();
     let signed = (first.0..writer.dossier.graph().end().0).map(Op);
     Ok(signed.filter(|&op| writer.dossier.claim_of(op).is_some()).collect())
@@ -34,7 +34,7 @@ fn a_claim_changes_no_text_and_is_found_at_its_characters_on_every_replica() -> 
     ann.splice(0, 0, &"Rent is due monthly. ".repeat(20))?;
     ann.type_word(100, "typed", false)?;
     let (text, passage) = (ann.text(), chars(&ann));
-    claim(&mut ann, &passage[30..300], true)?;
+    claim(&mut ann, &passage[30..300], ClaimKind::Together)?;
     ben.hear(&ann)?;
     for dossier in [&ann.dossier, &ben.dossier, &restore(&ben.dossier.snapshot(), &ben.dossier)?] {
         assert_eq!(claimed_positions(dossier), Vec::from_iter(30..300));
@@ -52,7 +52,7 @@ fn a_claim_has_seen_the_changes_that_its_author_was_shown() -> Result<()> {
     ann.hear(&ben)?;
     let passage = chars(&ann);
     let (his, hers) =
-        (ann.dossier.graph().origin(passage[12]).0, claim(&mut ann, &passage, false)?);
+        (ann.dossier.graph().origin(passage[12]).0, claim(&mut ann, &passage, ClaimKind::Apart)?);
     assert!(ann.dossier.had_seen(hers[0], his));
     Ok(())
 }
@@ -63,7 +63,7 @@ fn a_long_claim_is_charged_by_its_length_and_signed_in_parts_that_share_a_charac
     let [mut ann, mut ben] = Writer::pair([0; 32])?;
     ann.splice(0, 0, &"Rent is due monthly.\n".repeat(limits::CLAIMED_CHARS / 16))?;
     let passage = chars(&ann);
-    let claims = claim(&mut ann, &passage, true)?;
+    let claims = claim(&mut ann, &passage, ClaimKind::Together)?;
     let size: u64 = claims.iter().map(|&op| ann.dossier.graph().piece(op).size()).sum();
     assert!(size > passage.len() as u64, "{size}");
     let named = |&op: &Op| {
@@ -92,7 +92,7 @@ fn a_claim_of_nothing_of_too_much_or_across_insertions_is_refused() -> Result<()
         vec![first..first + 1; limits::CLAIMED_RANGES + 1],
         vec![first..first + 600; limits::CLAIMED_CHARS / 600 + 1],
     ] {
-        assert!(ann.sign(&Edit::Claim(Claim { ranges, is_one_change: true })).is_err());
+        assert!(ann.sign(&Edit::Claim(Claim { ranges, kind: ClaimKind::Together })).is_err());
     }
-    ann.sign(&Edit::Claim(Claim { ranges: one(first..first + 600), is_one_change: true }))
+    ann.sign(&Edit::Claim(Claim { ranges: one(first..first + 600), kind: ClaimKind::Together }))
 }

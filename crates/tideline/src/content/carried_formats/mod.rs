@@ -3,6 +3,7 @@
 //! The characters that an import keeps do not keep the formatting right by themselves. A paragraph's style is
 //! on the line break before it, which may pass to another line, and a sentence that has moved is typed again.
 
+mod doubts;
 mod striking;
 
 use std::{
@@ -15,6 +16,7 @@ use std::{
 use tideline_core::{Attribute, Change, Span, Spans, style_between};
 use unicode_normalization::UnicodeNormalization;
 
+pub(super) use self::doubts::doubts;
 use super::diff::{self, CLOSERS};
 
 /// How far into their replacement some formatted words are looked for.
@@ -53,10 +55,8 @@ pub(super) fn plan(present: &Spans, [old, new]: [&str; 2], changes: &[Change]) -
     let lineage = Lineage::of(old, new, changes);
     let (mut wanted, mut indexes) = (Spans::default(), BTreeMap::new());
     for spans in present.spans.chunk_by(|one, next| one.attribute == next.attribute) {
-        let (attribute, mut old) = (spans[0].attribute, vec![""; lineage.old.len() + 1]);
-        for Span { slots, value, .. } in spans {
-            old[slots.start as usize..slots.end as usize].fill(&present.values[*value]);
-        }
+        let attribute = spans[0].attribute;
+        let old = values_of(present, attribute, lineage.old.len());
         let new = match attribute {
             Attribute::PARAGRAPH => lineage.styles(&old),
             _ => lineage.values(attribute, &old),
@@ -72,6 +72,15 @@ pub(super) fn plan(present: &Spans, [old, new]: [&str; 2], changes: &[Change]) -
         }
     }
     present.changed_to(lineage.old.len() as u32, changes, &wanted)
+}
+
+/// The value of an attribute in each slot of a text of so many characters.
+fn values_of(spans: &Spans, attribute: Attribute, length: usize) -> Vec<&str> {
+    let mut values = vec![""; length + 1];
+    for (_, slots, value) in spans.iter().filter(|it| it.0 == attribute) {
+        values[slots.start as usize..slots.end as usize].fill(value);
+    }
+    values
 }
 
 impl Lineage {

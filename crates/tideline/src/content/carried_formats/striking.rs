@@ -14,8 +14,7 @@ const FEWEST_NEW_WORDS: usize = 4;
 impl Lineage {
     /// Corrects the striking that each new character has been given, from that of each `old` one.
     pub(super) fn mend_striking<'a>(&self, old: &[&'a str], values: &mut [&'a str]) {
-        let mut is_lost = vec![true; self.old.len()];
-        self.sources.iter().flatten().for_each(|&it| is_lost[it] = false);
+        let is_lost = self.lost();
         let struck =
             |at: usize| if is_lost[at] && !old[at].is_empty() { self.old[at] } else { ' ' };
         let lost = BTreeSet::from_iter(words((0..self.old.len()).map(struck)));
@@ -102,7 +101,7 @@ impl Lineage {
 }
 
 /// The words of a text, whatever their capitals, and however their accents are composed.
-fn words(text: impl Iterator<Item = char>) -> Vec<String> {
+pub(super) fn words(text: impl Iterator<Item = char>) -> Vec<String> {
     let text = String::from_iter(text.nfc()).to_lowercase();
     text.split(|it: char| !it.is_alphanumeric())
         .filter(|it| !it.is_empty())

@@ -13,11 +13,11 @@ use std::{hash::Hash, iter, ops::Range};
 use imara_diff::{Algorithm, Diff, InternedInput, Interner};
 use tideline_core::Change;
 
-pub(crate) use self::tokens::{CLOSERS, sentences, words};
+pub(crate) use self::tokens::{CLOSERS, COLONS, if_sentence, sentences, words};
 use self::{
     moves::Remainders,
     pairing::{PASSAGES, Pairing, sole_holders},
-    tokens::{if_sentence, if_visible, if_worded, letters_of, lines, wrapped_sentences},
+    tokens::{if_visible, if_worded, letters_of, lines, wrapped_sentences},
 };
 use crate::steers_direction;
 

@@ -281,7 +281,8 @@ impl<'a> Side<'a> {
         let is_word = |it: &&str| it.contains(char::is_alphabetic);
         let (before, text) = (&self.whole[..self.offsets[index]], self.texts[index]);
         let units = text.split(|it: char| !it.is_alphanumeric()).filter(is_word).take(2).count();
-        if units > 1 || has_colon(text) || self.words(index).iter().all(is_word) {
+        let is_named = self.words(index).first().is_some_and(is_word);
+        if units > 1 || is_named || has_colon(text) || self.words(index).is_empty() {
             return None;
         }
         let above = before.strip_suffix('\n')?.rsplit('\n').find_map(tokens::if_worded)?;

@@ -5,7 +5,7 @@ const LABEL_LETTERS: usize = 4;
 /// What may follow the stop that ends a sentence. The dagger stands for a footnote.
 pub(crate) const CLOSERS: &str = "†\"'”’»)]";
 /// What ends a label.
-pub(super) const COLONS: [char; 2] = [':', '：'];
+pub(crate) const COLONS: [char; 2] = [':', '：'];
 
 pub(super) fn if_worded(token: &str) -> Option<&str> {
     token.contains(char::is_alphanumeric).then_some(token)
@@ -39,7 +39,7 @@ fn joined<'a, 'b>(mut text: &'a str, groups: impl Iterator<Item = &'b [&'b str]>
 }
 
 /// A sentence is matched without its number, since that passes to another item when a list is renumbered.
-pub(super) fn if_sentence(token: &str) -> Option<&str> {
+pub(crate) fn if_sentence(token: &str) -> Option<&str> {
     let label = token.find(". ").or_else(|| token.find(".\t")).map(|end| &token[..end + 2]);
     if_worded(&token[label.filter(|it| is_label(it)).map_or(0, str::len)..])
 }

@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::HashSet, mem, ops::Range};
 
 use tideline_core::{
-    Anchor, Author, Char, Deleters, Document, Dossier, Key, Op, Refusal, Revision, Splice, View,
+    Author, Char, ClaimKind, Deleters, Document, Dossier, Key, Op, Refusal, Revision, View,
     appearance::composed,
     graph::{Cut, Effect},
 };
@@ -55,8 +55,8 @@ struct Part {
     /// It holds the edits of those two which counted then, and have been excluded since.
     excluded_since: Cut,
     edits: Vec<Revision>,
-    /// The files' deletions that only colleagues have signed, and that their exclusion would undo unmarked.
-    seconded: Vec<Splice>,
+    /// The files' changes that only colleagues have signed, and that their exclusion would undo unmarked.
+    adopted: Vec<Vec<Char>>,
     files: Vec<PlannedFile>,
     /// The operations that the edits became.
     signed: Range<Op>,
@@ -138,8 +138,8 @@ impl FolderPlan {
             author.revise(&part.edits)?;
             *author.recorder() = unlimited;
             // These say that the colleagues' changes have been seen, so no planned edit may follow them.
-            for splice in part.seconded.iter().filter(|_| index + 1 == count) {
-                author.replace(splice, "")?;
+            for change in part.adopted.chunks(1).filter(|_| index + 1 == count) {
+                author.claim(change, ClaimKind::Adoption)?;
             }
             part.signed = first..author.graph().end();
         }
@@ -227,7 +227,7 @@ impl Planner<'_> {
             taken_in,
             excluded_since,
             edits,
-            seconded: Vec::new(),
+            adopted: Vec::new(),
             files,
             signed: Op(0)..Op(0),
         });
@@ -353,10 +353,22 @@ impl Planner<'_> {
         };
         let root = start.document.root;
         self.claims.add(name, Some(root))?;
-        let Merge { rewrite, held, adopted, deleted_already, .. } = self.merge(&start, &file)?;
+        let Merge { rewrite, held, adopted, made_already, .. } = self.merge(&start, &file)?;
         let part = &mut self.plan.parts[start.part];
         part.taken_in.extend(insertions_of(self.dossier, &adopted));
         part.files.push(PlannedFile { index, name: file.name.clone(), kept: Some((root, held)) });
+        for mut chars in made_already {
+            let graph = self.dossier.graph();
+            let is_colleagues = |&char: &Char| match now.shows(char) {
+                true => graph.author(graph.origin(char).0) != self.me,
+                false => {
+                    let deleters = self.deleters.get_or_init(|| now.deleters());
+                    deleters.of(char).map(|key| key != self.me).min() == Some(true)
+                }
+            };
+            chars.retain(is_colleagues);
+            part.adopted.extend((!chars.is_empty()).then_some(chars));
+        }
         if let Some(rewrite) = rewrite {
             if pictures::any_deleted_by(self.dossier, &rewrite) {
                 self.plan.notes.push(format!(
@@ -364,14 +376,14 @@ impl Planner<'_> {
                     file_name(&file.name)
                 ));
             }
-            part.edits.push(Revision::Rewrite(rewrite));
-            for mut chars in deleted_already {
-                let deleters = self.deleters.get_or_init(|| now.deleters());
-                chars.retain(|&it| deleters.of(it).map(|key| key != self.me).min() == Some(true));
-                let deleted = self.dossier.within_insertions(chars.iter().map(|&it| it..it + 1));
-                part.seconded
-                    .extend(chars.first().map(|&it| Splice { deleted, anchor: Anchor::after(it) }));
+            if rewrite.marks_text() {
+                self.plan.notes.push(format!(
+                    "{} changes text with struck words, footnotes or comments, which a file does not show; \
+                     where those may now be on the wrong words, the text is marked",
+                    file_name(&file.name)
+                ));
             }
+            part.edits.push(Revision::Rewrite(rewrite));
             self.plan.notes.extend(fate_of(
                 &start.document,
                 &file.name,

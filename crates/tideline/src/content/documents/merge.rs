@@ -9,10 +9,10 @@ use std::{
     ops::Range,
 };
 
-use tideline_core::{ActError, Change, Char, Dossier, Rewrite, Styling};
+use tideline_core::{ActError, Change, Char, Dossier, Rewrite};
 
 use super::pictures;
-use crate::content::{carried_formats, diff};
+use crate::content::{concerns::Revised, diff};
 
 /// A passage of this many bytes does not turn up elsewhere by chance.
 const TELLING_BYTES: usize = 16;
@@ -28,8 +28,8 @@ pub(super) struct Merge {
     pub adopted: Vec<Char>,
     /// Those again that are of changes of which nothing is left in the present text.
     pub deleted_since: Vec<Char>,
-    /// The words that it deletes from lines which read as the file does already, each in reading order.
-    pub deleted_already: Vec<Vec<Char>>,
+    /// For each change that was made already, the characters that it deleted and inserted.
+    pub made_already: Vec<Vec<Char>>,
 }
 
 /// A character that is in the file's basis or the present text, or may be from an earlier import.
@@ -38,6 +38,12 @@ struct Cell {
     char: Char,
     is_in_basis: bool,
     is_shown: bool,
+}
+
+impl Cell {
+    fn is_changed(&self) -> bool {
+        self.is_in_basis != self.is_shown
+    }
 }
 
 /// One document, with a file's basis and the present text laid side by side.
@@ -71,13 +77,17 @@ impl Merge {
         if new == present && new != old {
             merge.held = view.shown_chars(root).flatten().collect();
             merge.adopted = alignment.newcomers(0..alignment.cells.len());
+            let changed =
+                alignment.cells.chunk_by(|one, next| one.is_changed() == next.is_changed());
+            let changed = changed.filter(|run| run[0].is_changed());
+            merge.made_already =
+                changed.map(|run| run.iter().map(|it| it.char).collect()).collect();
             return Ok(merge);
         }
         // The text that is changed is the basis, with those of the file's changes that were made already.
         let (mut chars, mut changes, mut done) = (Vec::new(), Vec::new(), 0);
         let all = with_heads(&old, diff::changes_between(&old, &new));
         let made = alignment.find_made(&all);
-        merge.deleted_already = alignment.deleted_already(&all, &made);
         for (Change { at, delete, insert }, made) in all.into_iter().zip(made) {
             let stretch = at as usize..(at + delete) as usize;
             chars.extend(&basis[done..stretch.start]);
@@ -103,6 +113,9 @@ impl Merge {
                     if !inserted.iter().any(|&it| view.shows(it)) {
                         merge.deleted_since.extend(&inserted);
                     }
+                    let gone = basis[stretch.clone()].iter().filter(|&&it| !view.shows(it));
+                    let written = inserted.iter().filter(|&&it| view.shows(it));
+                    merge.made_already.push(gone.chain(written).copied().collect());
                     let replaced = BTreeSet::from_iter(&basis[stretch]);
                     merge.adopted.extend(inserted.iter().filter(|it| !replaced.contains(it)));
                 }
@@ -112,13 +125,9 @@ impl Merge {
         changes.retain(|it| it.delete > 0 || !it.insert.is_empty());
         merge.held.clone_from(&chars);
         if !changes.is_empty() {
-            let formats = carried_formats::plan(
-                &view.spans_of(root, &chars),
-                [&dossier.spell(&chars), &new],
-                &changes,
-            );
-            let rewrite =
-                view.plan_rewrite_of((root, chars), &changes, &formats, Styling::BySlot)?;
+            let (spans, old) = (&view.spans_of(root, &chars), dossier.spell(&chars));
+            let revised = Revised { chars: &chars, spans, texts: [&old, &new], changes: &changes };
+            let rewrite = revised.plan(&view, root)?;
             let deleted = BTreeSet::from_iter(rewrite.deleted_chars());
             merge.held.retain(|it| !deleted.contains(it));
             merge.rewrite = Some(rewrite);
@@ -217,39 +226,6 @@ impl<'a> Alignment<'a> {
             made.take_if(|_| self.basis[stretch(change)].iter().any(&mut lives_on));
         }
         made
-    }
-
-    /// See [`Merge::deleted_already`].
-    fn deleted_already(&self, changes: &[Change], made: &[Option<Vec<Char>>]) -> Vec<Vec<Char>> {
-        let adopted = BTreeSet::from_iter(made.iter().flatten().flatten());
-        let (mut deleted, mut unmade) = (BTreeMap::new(), BTreeSet::new());
-        for (index, (Change { at, delete, .. }, made)) in changes.iter().zip(made).enumerate() {
-            let (start, end) = (*at as usize, (at + delete) as usize);
-            if made.is_some() {
-                deleted
-                    .extend(self.basis[start..end].iter().map(|&it| (self.cells[it].char, index)));
-            } else {
-                let around = &self.basis[start.saturating_sub(1)..self.basis.len().min(end + 1)];
-                unmade.extend(around.iter().map(|&it| self.cells[it].char));
-            }
-        }
-        let agrees = |Cell { char, is_in_basis, is_shown }: &Cell| {
-            let is_in_file = adopted.contains(char) || *is_in_basis && !deleted.contains_key(char);
-            is_in_file == *is_shown && !unmade.contains(char)
-        };
-        let is_newline = |it: &Cell| self.dossier.graph().chars(it.char..it.char + 1).eq(['\n']);
-        let lines = self.cells.split(|it| it.is_shown && is_newline(it));
-        let mut words = Vec::new();
-        for line in lines.filter(|it| it.iter().all(agrees)) {
-            let gone = Vec::from_iter(line.iter().filter(|it| it.is_in_basis && !it.is_shown));
-            // A line break is deleted with records that say what became of its line.
-            if !gone.iter().any(|it| is_newline(it)) {
-                let parts =
-                    gone.chunk_by(|one, next| deleted.get(&one.char) == deleted.get(&next.char));
-                words.extend(parts.map(|part| part.iter().map(|it| it.char).collect()));
-            }
-        }
-        words
     }
 
     /// If a stretch of the basis has been replaced by this text already, the characters that spell it.

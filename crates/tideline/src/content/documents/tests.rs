@@ -3,6 +3,7 @@
 use tideline_core::{Founding, Signer, Span, Spans};
 
 use super::{whole_texts::Import, *};
+use crate::content::{Misplacement, Scope, surveys::Surveys};
 
 const NOTES: &str = "The port sold the pier.† The mayor knew.†\nNobody objected.\nnote a|Deed of sale.\nnote b|Anonymous source.";
 const CLAUSES: &str = "Terms follow.\nnumber 0 5|Rent is due.\nnumber 0|The tenant repairs.\nnumber 0|No pets are kept.\nSigned today.";
@@ -202,4 +203,81 @@ fn a_sentence_that_is_both_moved_and_reworded_keeps_its_striking() {
     office.format(Attribute::STRIKE, 10..13, "1");
     office.import(&format!("{others}He shall not sublet the café shop.\n"));
     assert_eq!(office.styled(), format!("{others}He shall [1:not] sublet the café shop.\n"));
+}
+
+/// The lines that are marked once a text with some struck words and footnotes has been imported as another.
+fn marked_by_import(old: &str, struck: &str, new: &str) -> Vec<String> {
+    let mut office = Office::with(0, old);
+    let slot = |byte: usize| old[..byte].chars().count() as u32 + 1;
+    if !struck.is_empty() {
+        let at = old.find(struck).unwrap();
+        office.format(Attribute::STRIKE, slot(at)..slot(at + struck.len()), "1");
+    }
+    for (at, _) in old.match_indices('†') {
+        office.format(Attribute::NOTE, slot(at)..slot(at) + 1, &at.to_string());
+    }
+    office.import(new);
+    let listed = Scope { document: None }.list(&office.dossier, &Surveys::default()).listed;
+    assert!(
+        listed.iter().all(|it| it.misplacement == Some(Misplacement::ImportedFormats)),
+        "{listed:?}"
+    );
+    listed.into_iter().filter(|it| it.document_name == "a").map(|it| it.text).collect()
+}
+
+#[test]
+fn words_that_may_have_been_struck_or_may_not_are_marked() {
+    let cases = [
+        (
+            "Coming: Ann, Bob Ray\nAbsent: Cy",
+            "Bob Ray",
+            "Coming: Ann\nAbsent: Bob Ray, Cy",
+            "Absent: Bob Ray, Cy",
+        ),
+        ("Terms.\nNo pets\nEnd.", "No pets", "Terms.\nKeys returned\nEnd.", "Keys returned"),
+        (
+            "Terms.\nWe colour our grey harbour.\nEnd.",
+            "We colour our grey harbour.",
+            "Terms.\nI color my gray harbor.\nEnd.",
+            "I color my gray harbor.",
+        ),
+        ("He shall not sublet. End.", "not", "He cannot sublet. End.", "He cannot sublet."),
+        (
+            "Pets:\nYes\nDogs:\nNo\nCats:\nYes\n",
+            "Yes",
+            "Cats:\nYes\nDogs:\nNo\nPets:\nYes\n",
+            "Yes",
+        ),
+    ];
+    for (old, struck, new, marked) in cases {
+        assert!(marked_by_import(old, struck, new).contains(&marked.into()), "{new:?}");
+    }
+}
+
+#[test]
+fn a_footnotes_sign_that_leaves_its_words_is_marked() {
+    let swapped = "The deposit† and the rent† are due.";
+    assert_eq!(marked_by_import("The rent† and the deposit† are due.", "", swapped), [swapped]);
+    let old = "The rent is due.† The keys are kept.\nEnd.";
+    assert_eq!(
+        marked_by_import(old, "", "The rent is due. The keys† are kept.\nEnd."),
+        ["The keys† are kept."]
+    );
+}
+
+#[test]
+fn an_edit_that_leaves_striking_and_footnotes_their_neighbours_is_not_marked() {
+    let old = "He shall not sublet the flat.†\nThe rent† is 400 pounds.\nKeys\nLocks\nEnd.";
+    for (struck, from, to) in [
+        ("not", "flat", "shop"),
+        ("not", "rent", "fee"),
+        ("400", "400", "500"),
+        ("not", "not ", ""),
+        ("Locks", "Keys\n", "Keys\nDoors\n"),
+        ("not", "End.", "It is not furnished.\nEnd."),
+    ] {
+        assert_eq!(marked_by_import(old, struck, &old.replace(from, to)), [""; 0], "{to:?}");
+    }
+    let moved = "The rent† is 400 pounds.\nKeys\nLocks\nHe shall not sublet the flat.†\nEnd.";
+    assert_eq!(marked_by_import(old, "not", moved), [""; 0]);
 }

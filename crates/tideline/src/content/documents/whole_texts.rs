@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Change, Dossier, Key, Revision, Styling, View};
+use tideline_core::{Change, Dossier, Key, Revision, View};
 use utoipa::ToSchema;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Kind, Problem, Service,
-    content::{carried_formats, diff},
+    content::{concerns::Revised, diff},
     list,
     service::Desk,
 };
@@ -95,8 +95,8 @@ impl Import {
                 undone.extend(edits.into_iter().map(|edit| format!("{edit} in {name:?}")));
             }
             let rewrite = if pictures::without_unseen(dossier, root, &shown, &text) == shown {
-                let spans = carried_formats::plan(&view.spans(root), [&old, &text], &changes);
-                Some(dossier.plan_rewrite(root, &changes, &spans, Styling::BySlot)?)
+                let (spans, texts) = (&view.spans(root), [old.as_str(), &text]);
+                Some(Revised { chars: &shown, spans, texts, changes: &changes }.plan(&view, root)?)
             } else {
                 Merge::plan(dossier, root, &shown, text, |_| false)?.rewrite
             };

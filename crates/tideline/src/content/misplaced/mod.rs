@@ -50,6 +50,8 @@ pub enum Misplacement {
     RepeatedText,
     /// Two laptops made this document while they were apart. A wording goes to the other copy, and deletes this one.
     RepeatedDocument,
+    /// A file, which shows no striking, footnotes or comments, changed words that had some.
+    ImportedFormats,
 }
 
 /// A paragraph that is a row or the text of a footnote, or that holds orphans.

@@ -7,9 +7,10 @@ use std::ops::Range;
 
 use imbl::OrdSet;
 
+use super::Collision;
 use crate::{
-    Author, Char, Claim, Dossier, Edit, Op, Refusal, graph::Effect, limits, ranges::union,
-    storable::store_fields,
+    Author, Char, Claim, ClaimKind, Dossier, Edit, Op, Refusal, graph::Effect, limits,
+    ranges::union, storable::store_fields,
 };
 
 /// A claimed range is filed in parts, each within one aligned block of so many characters.
@@ -43,6 +44,16 @@ impl Dossier {
         }
     }
 
+    /// Whether all that holds a collision open is that an import [marked it outright](crate::Concerns::marked).
+    /// Such a mark names only the claim just before it.
+    pub fn was_marked_by_import(&self, collision: &Collision) -> bool {
+        let is_outright = |&mark: &Op| {
+            let claim = self.graph.prev(mark).filter(|&it| self.claim_of(it).is_some());
+            claim.is_some_and(|it| self.sides_of(mark) == Some(&[it]))
+        };
+        collision.wordings.is_empty() && collision.open_marks.iter().any(is_outright)
+    }
+
     /// The claims of any of some characters, counted or not, each with those that it names. A long one
     /// comes in several parts.
     pub fn claims_at(&self, chars: Range<Char>) -> impl Iterator<Item = (Range<Char>, Op)> {
@@ -58,7 +69,7 @@ impl Author<'_> {
     /// Claims some passages, each in reading order, having recorded what the author has seen of them.
     ///
     /// A revocation can cut between any two edits, so this goes before the edits that it is for.
-    pub fn claim(&mut self, passages: &[Vec<Char>], is_one_change: bool) -> Result<(), Refusal> {
+    pub fn claim(&mut self, passages: &[Vec<Char>], kind: ClaimKind) -> Result<(), Refusal> {
         for passage in passages {
             let placed = Vec::from_iter(passage.iter().copied().filter(|&it| self.is_placed(it)));
             let ends = placed.first().into_iter().chain(placed.last()).copied();
@@ -68,23 +79,25 @@ impl Author<'_> {
         }
         let chars = passages.iter().flatten().map(|&it| it..it + 1);
         let ranges = self.dossier().within_insertions(union(chars).into_iter());
-        let mut claims = Claim::divided(ranges, is_one_change).into_iter();
+        let mut claims = Claim::divided(ranges, kind).into_iter();
         claims.try_for_each(|claim| self.edit(&Edit::Claim(claim)).map(drop))
     }
 }
 
 impl Claim {
     /// Claims that are within the limits. Those of one change share a character, and so a card.
-    pub(super) fn divided(ranges: Vec<Range<Char>>, is_one_change: bool) -> Vec<Self> {
+    pub(super) fn divided(ranges: Vec<Range<Char>>, kind: ClaimKind) -> Vec<Self> {
         let (mut claims, mut room) = (Vec::<Self>::new(), 0);
         for mut range in ranges {
             while !range.is_empty() {
                 let last = claims.last();
                 if room == 0 || last.is_some_and(|it| it.ranges.len() == limits::CLAIMED_RANGES) {
-                    let shared = last.filter(|_| is_one_change).and_then(|it| it.ranges.last());
+                    let shared = last
+                        .filter(|_| kind == ClaimKind::Together)
+                        .and_then(|it| it.ranges.last());
                     let ranges = Vec::from_iter(shared.map(|it| it.end - 1..it.end));
                     room = limits::CLAIMED_CHARS - ranges.len();
-                    claims.push(Self { ranges, is_one_change });
+                    claims.push(Self { ranges, kind });
                 }
                 let part = range.start..range.start + range.len().min(room) as u32;
                 (range.start, room) = (part.end, room - part.len());

@@ -68,6 +68,7 @@ impl Inquiry<'_> {
         self.add_contrary_choices(answers, &mut losses);
         self.add_vanished_twins(answers, &mut losses, reader);
         self.add_crossed_claims(answers, &mut losses);
+        self.add_lost_adoptions(answers, &mut losses);
         !losses.places.is_empty()
             || !self.clashes(|it| !answers.cover(it.deletions, it.cells.start)).is_empty()
     }
@@ -88,6 +89,7 @@ impl Inquiry<'_> {
         self.add_contrary_choices(answers, &mut losses);
         self.add_vanished_twins(answers, &mut losses, reader);
         self.add_crossed_claims(answers, &mut losses);
+        self.add_lost_adoptions(answers, &mut losses);
         losses
     }
 

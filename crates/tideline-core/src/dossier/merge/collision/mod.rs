@@ -27,6 +27,7 @@
 //!    a card for every place concerned, whose wordings are each person's own version of them.
 //! 8. A [`Survey`] remembers the answers, and asks again only where the text has changed.
 
+mod adoption;
 mod answers;
 mod budget;
 mod change;

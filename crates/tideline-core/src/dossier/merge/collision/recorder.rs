@@ -207,7 +207,7 @@ impl Recorder {
                 continue;
             }
             let due = if is_overtaken {
-                vec![dossier.firm_mark(inquiry.first(), inquiry.sides())]
+                self.marks_of_overtaken(&inquiry)
             } else if is_aware {
                 self.marks_due(&inquiry, root, &excerpt.positions(sentence), reader)?
             } else {
@@ -281,6 +281,24 @@ impl Recorder {
                 && self.horizon(dossier, branch) > planned
         };
         self.is_planned && changed.iter().any(|it| is_unplanned(it) || self.was_excluded_since(it))
+    }
+
+    /// A mark at the start of an overtaken sentence, and in each insertion there that the plan lacks. Those may be
+    /// all that the plan leaves of it.
+    fn marks_of_overtaken(&self, inquiry: &Inquiry) -> Vec<Edit> {
+        let (stretch, dossier) = (inquiry.stretch, inquiry.stretch.dossier);
+        let unplanned = stretch.rows_in(&inquiry.cells).filter(|it| {
+            it.counts
+                && !it.deletes
+                && it.seq >= self.end_seen(dossier, stretch.branches[it.slot], it.seq)
+        });
+        let shown = unplanned.filter_map(|it| it.cells.clone().find(|&it| stretch.is_shown(it)));
+        let places = shown.map(|it| stretch.chars[it]).take(limits::SIDES).chain([inquiry.first()]);
+        let sides = inquiry.sides();
+        BTreeSet::from_iter(places)
+            .into_iter()
+            .map(|at| dossier.firm_mark(at, sides.clone()))
+            .collect()
     }
 
     /// A colleague's mark or choice may yet be excluded, and would then leave the author as a witness

@@ -10,7 +10,7 @@ use super::{
     reader::{LOOKUP_STEPS, Reader},
     sentence::sentences,
 };
-use crate::{Char, Dossier, Op, bits::masks, graph::BranchId, limits};
+use crate::{Char, ClaimKind, Dossier, Op, bits::masks, graph::BranchId, limits};
 
 /// About the steps that it will take to tell who had seen the changes in one log.
 const LOG_STEPS: usize = 48;
@@ -28,6 +28,8 @@ pub(super) struct Stretch<'a> {
     pub notes: Vec<(usize, Op)>,
     /// The claims that count, each after some of the cells that it names.
     pub claims: Vec<(Cells, Op)>,
+    /// The same for [adoptions](super::adoption), which are not among those.
+    pub adoptions: Vec<(Cells, Op)>,
     /// Whether more counted edits deleted one character than [`limits::SIDES`]. Many of the changes
     /// are then left out, so that deleting a long text again and again costs a reader little.
     pub is_crowded: bool,
@@ -113,6 +115,7 @@ impl<'a> Stretch<'a> {
             branches: Vec::new(),
             notes: Vec::new(),
             claims: Vec::new(),
+            adoptions: Vec::new(),
             is_crowded: false,
             counted_chars: 0,
             has_more: ends.map(|it| it.is_some()),
@@ -182,7 +185,9 @@ impl<'a> Stretch<'a> {
             if verdicts.counts(graph, op) {
                 self.steps_left = self.steps_left.checked_sub(claimed.len())?;
                 let first = self.chars.len() + (claimed.start - chars.start) as usize;
-                self.claims.push((first..first + claimed.len(), op));
+                let is_adoption = self.dossier.claim_of(op)?.kind == ClaimKind::Adoption;
+                let list = if is_adoption { &mut self.adoptions } else { &mut self.claims };
+                list.push((first..first + claimed.len(), op));
             }
         }
         Some(())
@@ -255,7 +260,12 @@ impl<'a> Stretch<'a> {
     pub fn everything(&self) -> Vec<(BranchId, Contribution)> {
         let changes = self.contributions(&(0..self.chars.len()));
         let mut all = BTreeMap::from_iter(self.branches.iter().copied().zip(changes));
-        for note in self.notes.iter().map(|it| it.1).chain(self.claims.iter().map(|it| it.1)) {
+        for note in self
+            .notes
+            .iter()
+            .map(|it| it.1)
+            .chain(self.claims.iter().chain(&self.adoptions).map(|it| it.1))
+        {
             let (branch, seq) = self.dossier.graph.position(note);
             let last = &mut all.entry(branch).or_default().last_counted;
             *last = Some((seq, note)).max(*last);

@@ -10,6 +10,7 @@
 //! 4. The order and the visibility of characters depend on none of these records.
 
 mod base;
+mod concerns;
 mod homeless;
 mod numbers;
 mod page;
@@ -21,6 +22,7 @@ mod styles;
 
 use std::ops::Range;
 
+pub use concerns::{Concerns, Spot, Tie};
 pub(in crate::dossier) use restoring::ExcludedRecords;
 pub(in crate::dossier) use styles::continuation_of;
 pub use styles::style_between;
@@ -67,6 +69,7 @@ pub struct Rewrite {
     formats: Vec<Stamp>,
     /// Each stretch of inserted text: its position in the text that results, and its offsets in all that is inserted.
     pub(in crate::dossier) insertions: Vec<(u32, Range<u32>)>,
+    concerns: Concerns,
 }
 
 /// A character of the text that results.
@@ -162,7 +165,7 @@ impl Rewrite {
     pub(in crate::dossier) fn edits(&self) -> usize {
         let edits =
             |it: &Part| 1 + it.splice.deleted.len() + it.records.len() + it.lines.iter().len();
-        self.parts.iter().map(edits).sum()
+        self.parts.iter().map(edits).sum::<usize>() + self.concerns.edits()
     }
 }
 

@@ -423,6 +423,7 @@ impl Planner<'_> {
             parts: self.parts,
             formats: stamps,
             insertions: page.shown_insertions(),
+            concerns: Default::default(),
         }
     }
 }

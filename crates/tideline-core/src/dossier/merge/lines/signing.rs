@@ -16,6 +16,7 @@ struct Signing<'a, 'b> {
 impl Author<'_> {
     /// Signs a rewrite, with no search for moves.
     pub(in crate::dossier) fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Refusal> {
+        self.claim_before(rewrite)?;
         let mut signing = Signing { author: self, root: rewrite.root, inserted: Vec::new() };
         for part in &rewrite.parts {
             signing.announce(part)?;
@@ -24,7 +25,8 @@ impl Author<'_> {
             signing.stamp(&part.records)?;
             signing.insert(part)?;
         }
-        signing.stamp(&rewrite.formats)
+        signing.stamp(&rewrite.formats)?;
+        signing.author.claim_after(rewrite, &signing.inserted)
     }
 
     /// The same, so that whoever holds only its start has text too many and never too few.
@@ -32,6 +34,7 @@ impl Author<'_> {
         &mut self,
         rewrite: &Rewrite,
     ) -> Result<(), Refusal> {
+        self.claim_before(rewrite)?;
         let mut signing = Signing { author: self, root: rewrite.root, inserted: Vec::new() };
         for part in &rewrite.parts {
             signing.announce(part)?;
@@ -42,7 +45,8 @@ impl Author<'_> {
                 .delete(&Vec::from_iter(parts.iter().flat_map(|it| it.splice.deleted.clone())))?;
             parts.iter().try_for_each(|part| signing.stamp(&part.records))?;
         }
-        signing.stamp(&rewrite.formats)
+        signing.stamp(&rewrite.formats)?;
+        signing.author.claim_after(rewrite, &signing.inserted)
     }
 }
 

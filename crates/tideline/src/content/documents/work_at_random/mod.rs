@@ -4,6 +4,7 @@
 //! each clause stands once, in words that its authors gave it. Every seed must pass.
 
 mod clauses;
+mod files;
 mod judge;
 mod laptop;
 mod wandering;

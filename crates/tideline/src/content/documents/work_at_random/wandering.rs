@@ -411,7 +411,8 @@ fn play_all(genre: Genre, count: u64, settles: bool) {
         format!("\n{} {kind}: {}", seeds.len(), seeds[..seeds.len().min(12)].join(" "))
     });
     let failures = String::from_iter(failures);
-    assert!(failures.is_empty(), "wrong text, with {cards} cards in the rest:{failures}");
+    println!("{cards} cards in the stories that pass");
+    assert!(failures.is_empty(), "wrong text:{failures}");
 }
 
 const APART: Genre = Genre {

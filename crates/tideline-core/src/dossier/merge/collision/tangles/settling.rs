@@ -17,8 +17,8 @@ use super::{
     Tangle,
 };
 use crate::{
-    ActError, Author, Char, Choice, Claim, Dossier, Edit, Fingerprint, Op, Refusal, Rewrite,
-    Ruling, limits, ranges::union,
+    ActError, Author, Char, Choice, Claim, ClaimKind, Dossier, Edit, Fingerprint, Op, Refusal,
+    Rewrite, Ruling, limits, ranges::union,
 };
 
 /// All that such a choice signs.
@@ -206,7 +206,7 @@ impl Author<'_> {
         let letters = chars.into_iter().flatten().filter(|&it| self.dossier().letter(it) != '\n');
         let ranges =
             self.dossier().within_insertions(union(letters.map(|it| it..it + 1)).into_iter());
-        Claim::divided(ranges, true)
+        Claim::divided(ranges, ClaimKind::Together)
             .into_iter()
             .try_for_each(|it| self.edit(&Edit::Claim(it)).map(drop))
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use super::strand::{Kind, Strand, Strands};
-use crate::{Char, Dossier, Edit, Move, Op, graph::Effect, limits};
+use crate::{Char, ClaimKind, Dossier, Edit, Move, Op, graph::Effect, limits};
 
 /// A longer word is no label of a clause.
 const LABEL_CHARS: usize = 6;
@@ -70,7 +70,7 @@ impl Strands<'_> {
         }
         let claims = strand.rows.iter().filter(|it| it.kind == Kind::Claim).map(|it| it.change.op);
         for op in BTreeSet::from_iter(claims) {
-            let claim = dossier.claim_of(op).filter(|it| it.is_one_change);
+            let claim = dossier.claim_of(op).filter(|it| it.kind == ClaimKind::Together);
             let ranges = claim.map_or(&[][..], |it| &it.ranges);
             self.trail.spend(ranges.iter().map(Range::len).sum())?;
             for range in ranges {
