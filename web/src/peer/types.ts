@@ -3039,7 +3039,7 @@ export interface components {
          * @description What is wrong with words that read as someone wrote them.
          * @enum {string}
          */
-        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "blank_line" | "rival_formats" | "repeated_text" | "repeated_document";
+        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "blank_line" | "rival_formats" | "repeated_text" | "repeated_document" | "imported_formats";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /**
