@@ -20,7 +20,7 @@ So nothing new decides anything: the notice travels ahead of text, binds colleag
 | Option | Outcome |
 |---|---|
 | Announce the proof only after `accept-loss`, and only for someone who is no admin (`bb1f2c4d`) | Closed two of the five, and was undone for a leak in `hostile::repeated_removals` |
-| Append each proof to the records | Not built. Whatever a load recalls is in the ledger again, so the records can be worked out afresh, and never hold what has lost its effect. |
+| Work the records out afresh at each change of permissions | Built first. Among thousands of removals it took a save to 2.6 million steps, where the corpus of costs allows two. Only a load does that now, and later proofs are added in memory. |
 | Keep the whole operation, and apply it again | Not built. It mends only a loss of that one block, and needs the notice for any other. |
 | **Recall at every load** | Also covers a log and an inventory that were put back together |
 

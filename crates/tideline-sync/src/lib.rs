@@ -66,7 +66,7 @@ pub use progress::{LeftBehind, Obstacle, Outcome, Progress};
 pub use replica::{Event, Replica, SaveError};
 pub use session::Opening;
 pub use sessionless::{Owed, Rejection};
-pub use soundness::{Damage, EarlierCopies, Flaw, Inventory, Stub};
+pub use soundness::{Damage, EarlierCopies, Flaw, Inventory, Proofs, Stub};
 pub use tideline_core::Notice;
 
 /// Milliseconds on any clock that never goes back. It decides when things happen, never what counts.

@@ -1,7 +1,7 @@
-//! Keeping the [proofs](Replica::proofs_to_keep) of an open dossier's removals, twice and apart from its log.
+//! Keeping the [`Proofs`] of an open dossier's removals, twice and apart from its log.
 
 use tideline_store::{Record, Records, record};
-use tideline_sync::{Millis, Replica};
+use tideline_sync::{Millis, Proofs, Replica};
 
 use super::disk::LogDisk;
 
@@ -12,12 +12,15 @@ pub(crate) struct ProofRecords {
     records: Records,
     /// The hash of what each copy is known to hold.
     saved: [Option<blake3::Hash>; 2],
+    proofs: Proofs,
+    /// The hash of what both should hold.
+    latest: Option<blake3::Hash>,
 }
 
 impl ProofRecords {
     /// Knows nothing of them until they are [recalled](ProofRecords::recall).
     pub fn new(records: Records) -> Self {
-        Self { records, saved: [None; 2] }
+        Self { records, saved: [None; 2], proofs: Proofs::default(), latest: None }
     }
 
     /// Gives `replica` the proofs of both copies, either of which may be the older.
@@ -30,8 +33,12 @@ impl ProofRecords {
 
     /// Brings both copies up to date. If that fails, the inventory still bars whoever is removed.
     pub fn save(&mut self, replica: &Replica<LogDisk>) {
-        let Some(proofs) = replica.proofs_to_keep() else { return };
+        if !self.proofs.update(replica.dossier().permissions()) && self.saved == [self.latest; 2] {
+            return;
+        }
+        let Some(proofs) = self.proofs.encode() else { return };
         let hash = Some(blake3::hash(&proofs));
+        self.latest = hash;
         for (name, saved) in COPIES.into_iter().zip(&mut self.saved).filter(|it| *it.1 != hash) {
             match self.records.put(name, &proofs) {
                 Ok(()) => *saved = hash,

@@ -24,7 +24,10 @@ use tideline_core::{
 };
 
 pub(crate) use self::{bars::Bars, listening::Listening};
-pub use self::{damage::Damage, inventory::Inventory, lost_notices::Stub, rollback::EarlierCopies};
+pub use self::{
+    damage::Damage, inventory::Inventory, lost_notices::Stub, proofs::Proofs,
+    rollback::EarlierCopies,
+};
 use self::{damage::Loss, lost_notices::is_held, rollback::Rollback};
 use crate::{CopyState, Disk, Position, Replica};
 

@@ -64,7 +64,9 @@ impl Story {
             9..11 => {
                 let mut home = self.laptop(who)?.home();
                 if day == Day::OfKeptProofs {
-                    home.proofs = self.laptop(who)?.replica.proofs_to_keep().unwrap_or_default();
+                    let mut proofs = tideline_sync::Proofs::default();
+                    proofs.update(self.laptop(who)?.dossier().permissions());
+                    home.proofs = proofs.encode().unwrap_or_default();
                 }
                 home.disk.damage(usize::from(block) % disk.blocks().max(1));
                 let before = self.laptop(who)?.dossier().clone();
