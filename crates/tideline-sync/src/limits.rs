@@ -21,8 +21,9 @@ pub(crate) const CHAINS_TRIED: usize = 8;
 pub(crate) const CLEARING_NOTICES: usize = 1024;
 /// The notices that may wait though they came on no stream. Beyond that all are dropped, and come again.
 pub(crate) const OVERHEARD_NOTICES_BYTES: usize = MIB as usize;
-/// The proofs of removals that are kept beside a log, with their past. That is 5,000 or so.
-pub(crate) const PROOFS_BYTES: usize = MIB as usize;
+/// The proofs of removals that are kept beside a log, with their past. That is over a thousand, and
+/// each new one has them all written again.
+pub(crate) const PROOFS_BYTES: usize = 256 << 10;
 /// The longest frame on a lane.
 pub const LANE_FRAME_BYTES: usize = 2 * NOTICES_BYTES;
 /// The longest frame on a lane that has anything but notices. A pack is no longer than its size.

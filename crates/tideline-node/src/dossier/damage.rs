@@ -264,10 +264,8 @@ impl DamageRecords {
                 self.records.remove(record::INVENTORY)?;
             }
         } else if inventory != self.saved || !self.is_kept_twice {
-            if !replica.has_removals_of(&self.saved) {
-                // The inventory must not list a removal whose proof a crash could still lose.
-                self.proofs.save(replica);
-            }
+            // The inventory must not list a removal whose proof a crash could still lose.
+            self.proofs.save(replica);
             (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
             let mut bytes = inventory.encode();
             bytes.put_number(self.serial);

@@ -1,5 +1,6 @@
 //! Keeping the [`Proofs`] of an open dossier's removals, twice and apart from its log.
 
+use tideline_core::{OpId, Permissions};
 use tideline_store::{Record, Records, record};
 use tideline_sync::{Millis, Proofs, Replica};
 
@@ -15,12 +16,14 @@ pub(crate) struct ProofRecords {
     proofs: Proofs,
     /// The hash of what both should hold.
     latest: Option<blake3::Hash>,
+    /// How long the ledger was when it was last examined, and how it ended.
+    examined: Option<(usize, OpId)>,
 }
 
 impl ProofRecords {
     /// Knows nothing of them until they are [recalled](ProofRecords::recall).
     pub fn new(records: Records) -> Self {
-        Self { records, saved: [None; 2], proofs: Proofs::default(), latest: None }
+        Self { records, saved: [None; 2], proofs: Proofs::default(), latest: None, examined: None }
     }
 
     /// Gives `replica` the proofs of both copies, either of which may be the older.
@@ -33,7 +36,10 @@ impl ProofRecords {
 
     /// Brings both copies up to date. If that fails, the inventory still bars whoever is removed.
     pub fn save(&mut self, replica: &Replica<LogDisk>) {
-        if !self.proofs.update(replica.dossier().permissions()) && self.saved == [self.latest; 2] {
+        let permissions @ Permissions { ledger, .. } = replica.dossier().permissions();
+        let end = ledger.entries().next_back().map(|last| (ledger.len(), ledger.id(last)));
+        let has_grown = std::mem::replace(&mut self.examined, end) != end;
+        if !(has_grown && self.proofs.update(permissions)) && self.saved == [self.latest; 2] {
             return;
         }
         let Some(proofs) = self.proofs.encode() else { return };
