@@ -26,7 +26,7 @@ So nothing new decides anything: the notice travels ahead of text, binds colleag
 
 ## What it costs
 
-Two durable writes for each removal or vote, and none for a dossier that has had neither. The records hold 256 KiB at most, which is over a thousand operations. A megabyte made that save too long even so. Of a longer past they keep the latest, which is of use only while the log has the rest.
+Two durable writes for each removal or vote, and none for a dossier that has had neither. The records hold 256 KiB at most, which is over a thousand operations. A megabyte made that save too long even so, and 256 KiB still took it to 2.04 million steps, so records of over 64 KiB are written by another thread. Of a longer past they keep the latest, which is of use only while the log has the rest.
 
 ## Wrong guesses
 

@@ -24,6 +24,8 @@ pub(crate) const OVERHEARD_NOTICES_BYTES: usize = MIB as usize;
 /// The proofs of removals that are kept beside a log, with their past. That is over a thousand, and
 /// each new one has them all written again.
 pub(crate) const PROOFS_BYTES: usize = 256 << 10;
+/// In a ledger of fewer operations than this, each change has all of them examined for those proofs.
+pub(crate) const PROOFS_REVIEWED: usize = 1024;
 /// The longest frame on a lane.
 pub const LANE_FRAME_BYTES: usize = 2 * NOTICES_BYTES;
 /// The longest frame on a lane that has anything but notices. A pack is no longer than its size.

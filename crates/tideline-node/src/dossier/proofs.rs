@@ -1,29 +1,40 @@
 //! Keeping the [`Proofs`] of an open dossier's removals, twice and apart from its log.
 
-use tideline_core::{OpId, Permissions};
+use std::thread::{self, JoinHandle};
+
 use tideline_store::{Record, Records, record};
 use tideline_sync::{Millis, Proofs, Replica};
 
 use super::disk::LogDisk;
 
 const COPIES: [Record; 2] = record::PROOFS.copies();
+/// Proofs that are longer than this are written by another thread, so that no save waits for them.
+const LONG_BYTES: usize = 64 << 10;
+
+/// The hash of what each copy is known to hold.
+type Hashes = [Option<blake3::Hash>; 2];
 
 /// What is on disk of the proofs.
 pub(crate) struct ProofRecords {
     records: Records,
-    /// The hash of what each copy is known to hold.
-    saved: [Option<blake3::Hash>; 2],
     proofs: Proofs,
-    /// The hash of what both should hold.
-    latest: Option<blake3::Hash>,
-    /// How long the ledger was when it was last examined, and how it ended.
-    examined: Option<(usize, OpId)>,
+    saved: Hashes,
+    /// Whether a copy may differ from the proofs, though they have not grown.
+    is_in_doubt: bool,
+    /// The thread that is writing long ones, or that last did.
+    writer: Option<JoinHandle<Hashes>>,
 }
 
 impl ProofRecords {
     /// Knows nothing of them until they are [recalled](ProofRecords::recall).
     pub fn new(records: Records) -> Self {
-        Self { records, saved: [None; 2], proofs: Proofs::default(), latest: None, examined: None }
+        Self {
+            records,
+            proofs: Proofs::default(),
+            saved: [None; 2],
+            is_in_doubt: false,
+            writer: None,
+        }
     }
 
     /// Gives `replica` the proofs of both copies, either of which may be the older.
@@ -36,40 +47,70 @@ impl ProofRecords {
 
     /// Brings both copies up to date. If that fails, the inventory still bars whoever is removed.
     pub fn save(&mut self, replica: &Replica<LogDisk>) {
-        let permissions @ Permissions { ledger, .. } = replica.dossier().permissions();
-        let end = ledger.entries().next_back().map(|last| (ledger.len(), ledger.id(last)));
-        let has_grown = std::mem::replace(&mut self.examined, end) != end;
-        if !(has_grown && self.proofs.update(permissions)) && self.saved == [self.latest; 2] {
+        let has_grown = self.proofs.update(replica.dossier().permissions());
+        if !(has_grown || self.is_in_doubt) || self.proofs.size_bytes() == 0 {
             return;
         }
-        let Some(proofs) = self.proofs.encode() else { return };
-        let hash = Some(blake3::hash(&proofs));
-        self.latest = hash;
-        for (name, saved) in COPIES.into_iter().zip(&mut self.saved).filter(|it| *it.1 != hash) {
-            match self.records.put(name, &proofs) {
-                Ok(()) => *saved = hash,
-                Err(error) => tracing::debug!(%error, "the proofs of removals could not be saved"),
-            }
+        self.await_writer();
+        let (records, saved, encode) = (self.records.clone(), self.saved, self.proofs.encoder());
+        let work = move || write(&records, saved, &encode());
+        if self.proofs.size_bytes() > LONG_BYTES {
+            (self.writer, self.is_in_doubt) = (Some(thread::spawn(work)), false);
+        } else {
+            self.note_written(work());
         }
     }
 
     /// The work of finding out, on any thread, that both copies are as they were saved.
     pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
         let (records, saved) = (self.records.clone(), self.saved);
-        move || saved[0] == saved[1] && hashes(&read(&records)) == saved
+        let is_settled = !self.is_in_doubt && self.writer.is_none();
+        move || is_settled && hashes(&read(&records)) == saved
     }
 
     /// Saves again whichever copy the disk has lost.
     pub fn check(&mut self, replica: &Replica<LogDisk>) {
-        self.saved = hashes(&read(&self.records));
+        self.await_writer();
+        (self.saved, self.is_in_doubt) =
+            (hashes(&read(&self.records)), self.proofs.size_bytes() > 0);
         self.save(replica);
+        self.await_writer();
     }
+
+    fn await_writer(&mut self) {
+        if let Some(writer) = self.writer.take() {
+            self.note_written(writer.join().unwrap_or_default());
+        }
+    }
+
+    fn note_written(&mut self, saved: Hashes) {
+        (self.saved, self.is_in_doubt) = (saved, saved.contains(&None));
+    }
+}
+
+impl Drop for ProofRecords {
+    fn drop(&mut self) {
+        self.await_writer();
+    }
+}
+
+/// Writes each copy that does not hold these `proofs` already.
+fn write(records: &Records, mut saved: Hashes, proofs: &[u8]) -> Hashes {
+    let hash = Some(blake3::hash(proofs));
+    for (copy, saved) in COPIES.into_iter().zip(&mut saved).filter(|it| *it.1 != hash) {
+        *saved = None;
+        match records.put(copy, proofs) {
+            Ok(()) => *saved = hash,
+            Err(error) => tracing::debug!(%error, "the proofs of removals could not be saved"),
+        }
+    }
+    saved
 }
 
 fn read(records: &Records) -> [Option<Vec<u8>>; 2] {
     COPIES.map(|name| records.get(name).ok().flatten())
 }
 
-fn hashes(copies: &[Option<Vec<u8>>; 2]) -> [Option<blake3::Hash>; 2] {
+fn hashes(copies: &[Option<Vec<u8>>; 2]) -> Hashes {
     copies.each_ref().map(|it| it.as_deref().map(blake3::hash))
 }

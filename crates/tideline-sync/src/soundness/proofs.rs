@@ -3,7 +3,10 @@
 //! A lost block then leaves an ordinary notice, which binds every colleague, and which an admin can
 //! settle. The [bars](super::bars) are for when these proofs are lost too.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use tideline_core::{
     Notice, OpId, Permissions,
@@ -19,22 +22,43 @@ pub struct Proofs {
     /// Every operation that has been added, whether or not there is still room for it.
     added: BTreeSet<OpId>,
     /// The encoding of each that there is room for.
-    kept: VecDeque<Vec<u8>>,
+    kept: VecDeque<Arc<[u8]>>,
     size_bytes: usize,
+    /// How many applied permission operations there were at the last update.
+    examined: usize,
 }
 
 impl Proofs {
     /// Adds what is new among `permissions`, and says whether anything was.
     pub fn update(&mut self, permissions: Permissions) -> bool {
         let ledger = permissions.ledger;
+        let applied = permissions.graph.ledger().len();
+        let examined = std::mem::replace(&mut self.examined, applied);
+        // In a long ledger, an old operation that has gained an effect waits for the next load.
+        let heads = match (limits::PROOFS_REVIEWED..=applied).contains(&examined) {
+            false => permissions.urgent(),
+            true => {
+                let is_first_seat = |it| {
+                    ledger.is_grant(it)
+                        && ledger
+                            .get(it)
+                            .who()
+                            .is_some_and(|who| ledger.revocations_of(who).is_empty())
+                };
+                let latest = ledger.entries().rev().take(ledger.len() - examined);
+                latest
+                    .filter(|&it| !is_first_seat(it) && permissions.roster.is_essential(ledger, it))
+                    .collect()
+            }
+        };
         let is_added = |entry| self.added.contains(&ledger.id(entry));
-        let new = permissions.with_past(permissions.urgent(), is_added);
+        let new = permissions.with_past(heads, is_added);
         self.added.extend(new.iter().map(|&entry| ledger.id(entry)));
         for notice in new.iter().filter_map(|&entry| permissions.notice(entry)) {
             let mut bytes = Vec::new();
             notice.encode(&mut bytes);
             self.size_bytes += bytes.len();
-            self.kept.push_back(bytes);
+            self.kept.push_back(bytes.into());
             while self.size_bytes > limits::PROOFS_BYTES {
                 self.size_bytes -= self.kept.pop_front().map_or(0, |it| it.len());
             }
@@ -42,11 +66,19 @@ impl Proofs {
         !new.is_empty()
     }
 
-    /// The bytes for [`Replica::recall_proofs`], if there is any proof.
-    pub fn encode(&self) -> Option<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(self.size_bytes + size_of::<u64>());
-        bytes.put_list(&Vec::from_iter(&self.kept), |notice, out| out.put(notice));
-        (!self.kept.is_empty()).then_some(bytes)
+    /// About how long their encoding is. It is nothing if there is no proof.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// The work of making the bytes for [`Replica::recall_proofs`], which any thread can do.
+    pub fn encoder(&self) -> impl FnOnce() -> Vec<u8> + Send + use<> {
+        let kept = Vec::from_iter(self.kept.iter().cloned());
+        move || {
+            let mut bytes = Vec::new();
+            bytes.put_list(&kept, |notice, out| out.put(notice));
+            bytes
+        }
     }
 }
 

@@ -66,7 +66,7 @@ impl Story {
                 if day == Day::OfKeptProofs {
                     let mut proofs = tideline_sync::Proofs::default();
                     proofs.update(self.laptop(who)?.dossier().permissions());
-                    home.proofs = proofs.encode().unwrap_or_default();
+                    home.proofs = proofs.encoder()();
                 }
                 home.disk.damage(usize::from(block) % disk.blocks().max(1));
                 let before = self.laptop(who)?.dossier().clone();
