@@ -1,6 +1,9 @@
 //! Keeping the [`Proofs`] of an open dossier's removals, twice and apart from its log.
 
-use std::thread::{self, JoinHandle};
+use std::{
+    sync::{Arc, OnceLock},
+    thread,
+};
 
 use tideline_store::{Record, Records, record};
 use tideline_sync::{Millis, Proofs, Replica};
@@ -21,8 +24,8 @@ pub(crate) struct ProofRecords {
     saved: Hashes,
     /// Whether a copy may differ from the proofs, though they have not grown.
     is_in_doubt: bool,
-    /// The thread that is writing long ones, or that last did.
-    writer: Option<JoinHandle<Hashes>>,
+    /// What comes of the thread that is writing long ones, or that last did.
+    writer: Option<Arc<OnceLock<Hashes>>>,
 }
 
 impl ProofRecords {
@@ -55,7 +58,9 @@ impl ProofRecords {
         let (records, saved, encode) = (self.records.clone(), self.saved, self.proofs.encoder());
         let work = move || write(&records, saved, &encode());
         if self.proofs.size_bytes() > LONG_BYTES {
-            (self.writer, self.is_in_doubt) = (Some(thread::spawn(work)), false);
+            let outcome = self.writer.insert(Arc::default()).clone();
+            thread::spawn(move || outcome.set(work()));
+            self.is_in_doubt = false;
         } else {
             self.note_written(work());
         }
@@ -64,8 +69,12 @@ impl ProofRecords {
     /// The work of finding out, on any thread, that both copies are as they were saved.
     pub fn inspection(&self) -> impl FnOnce() -> bool + Send + use<> {
         let (records, saved) = (self.records.clone(), self.saved);
-        let is_settled = !self.is_in_doubt && self.writer.is_none();
-        move || is_settled && hashes(&read(&records)) == saved
+        let (is_in_doubt, writer) = (self.is_in_doubt, self.writer.clone());
+        move || {
+            let written = writer.map(|it| *it.wait());
+            !(is_in_doubt || written.is_some_and(|it| it.contains(&None)))
+                && hashes(&read(&records)) == written.unwrap_or(saved)
+        }
     }
 
     /// Saves again whichever copy the disk has lost.
@@ -79,7 +88,7 @@ impl ProofRecords {
 
     fn await_writer(&mut self) {
         if let Some(writer) = self.writer.take() {
-            self.note_written(writer.join().unwrap_or_default());
+            self.note_written(*writer.wait());
         }
     }
 
