@@ -79,7 +79,7 @@ impl OpenDossier {
     }
 
     /// What a backup of this copy says that it awaits: that work, and what slips and reports name at
-    /// hubs. If it may lack more than a restored copy could wait for, the list has [`unnamed`].
+    /// hubs. If it may lack more than a restored copy could wait for, the list has `unnamed`.
     pub fn awaited_by_backup(&mut self) -> Vec<(Key, Name)> {
         let (mut missed, has_more) = self.missed_at_hubs();
         missed.extend(self.reported_at_hubs());
