@@ -166,3 +166,37 @@ fn half_a_copy_that_an_earlier_release_accepted_fails_its_backups() {
     };
     assert!(!backup().unwrap().1, "half a copy passes for whole");
 }
+
+#[test]
+fn a_founders_copy_that_an_earlier_release_left_listening_passes_its_backups() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, backup) = (founder(&sandbox)?, sandbox.path().join("backup"));
+    copy_home(ann.home(), &backup)?;
+    fs::remove_dir_all(ann.home())?;
+    copy_home(&backup, ann.home())?;
+    ann.run("edit d notes --at 8 --insert ' turns'")?;
+    // Version 0.3.0 did not write this.
+    let id = ann.field("status d", "dossier")?;
+    fs::remove_file(ann.home().join(format!("records/{id}.matched.record")))?;
+    assert_eq!(nightly(&sandbox, &ann, &ann, "monday")?, ("whole".into(), true));
+    Ok(())
+}
+
+#[test]
+fn backups_pass_once_an_admin_has_repeated_the_removal_that_her_disk_lost() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Eve", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    ann.run("revoke d Eve --yes")?;
+    ruin(&ann, 0)?;
+    ann.run("accept-loss d --yes")?;
+    bob.up_with(|command| command.arg("--manual"))?;
+    ann.sync("d", &bob)?;
+    assert!(!nightly(&sandbox, &bob, &ann, "monday")?.1, "it passes without the removal");
+    ann.run("revoke d Eve --yes")?;
+    ann.sync("d", &bob)?;
+    assert_eq!(nightly(&sandbox, &ann, &ann, "tuesday")?, ("whole".into(), true));
+    assert_eq!(nightly(&sandbox, &bob, &ann, "wednesday")?, ("whole".into(), true));
+    Ok(())
+}

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Dossier, Key, Log, Role};
+use tideline_core::{Dossier, Key, Log, OpId, Role};
 use tideline_mailbox::Uncollected;
 use tideline_store::record;
 
@@ -108,6 +108,26 @@ pub(super) fn shows_in(dossier: &Dossier) -> bool {
     !signs.0.is_empty()
 }
 
+/// The notices whose authors have lost them and signed others in their place, once the history gives
+/// everyone the same standing without them. They are held for ever, and nothing more will come of them.
+fn redone_notices(dossier: &Dossier) -> BTreeSet<OpId> {
+    let (permissions, mut redone) = (dossier.permissions(), BTreeSet::new());
+    if permissions.notice_entries().next().is_none() || permissions.unsettled().next().is_some() {
+        return redone;
+    }
+    let ledger = permissions.ledger;
+    let place = |entry| (ledger.get(entry).author, ledger.get(entry).prev);
+    let applied = ledger.entries().filter(|&it| permissions.op_of(it).is_some());
+    let taken = BTreeSet::from_iter(applied.map(place));
+    for entry in permissions.notice_entries() {
+        let (author, prev) = place(entry);
+        if taken.contains(&(author, prev)) || prev.is_some_and(|it| redone.contains(&it)) {
+            redone.insert(ledger.id(entry));
+        }
+    }
+    redone
+}
+
 /// What is lacking, and what shows it. Only members' word counts, or someone who is removed could keep
 /// every copy waiting.
 struct Signs(Vec<(Lack, Sign)>);
@@ -120,10 +140,11 @@ impl Signs {
     /// Adds those that the history itself shows.
     fn add_those_in(&mut self, dossier: &Dossier) {
         let (view, graph, permissions) = (dossier.now(), dossier.graph(), dossier.permissions());
+        let redone = redone_notices(dossier);
         for entry in permissions.notice_entries() {
-            let author = permissions.ledger.get(entry).author;
-            if permissions.roster.role(author).is_some() {
-                self.add(Lack::Announced(author), &permissions.ledger.id(entry).0);
+            let (author, id) = (permissions.ledger.get(entry).author, permissions.ledger.id(entry));
+            if permissions.roster.role(author).is_some() && !redone.contains(&id) {
+                self.add(Lack::Announced(author), &id.0);
             }
         }
         for change in view.unfinished_changes() {

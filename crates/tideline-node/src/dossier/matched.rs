@@ -1,7 +1,8 @@
 //! The record that a copy was founded here, or has once held all that a colleague's whole copy did.
 //!
 //! Version 0.2.0 did not record that it had accepted half a first copy. All that shows of it is that such a copy
-//! was left listening. So one that an earlier version left listening is no whole backup until it has synced.
+//! was left listening. So one that an earlier version left listening is no whole backup until it has synced,
+//! unless it is the founder's.
 
 use tideline_store::{Records, record};
 
@@ -21,8 +22,16 @@ impl OpenDossier {
     /// Gives a complete copy the record if it has none, given whether its last user `left_it_listening`.
     pub(super) fn begin_matched(&mut self, left_it_listening: bool) {
         if self.matched.is_none() && self.is_complete() && !self.is_half_copy() {
-            self.save_matched(!left_it_listening);
+            self.save_matched(!left_it_listening || self.was_founded_here());
         }
+    }
+
+    /// Whether the user founded it, and so fetched no first copy. A recovered key may have, if anyone could send one.
+    fn was_founded_here(&self) -> bool {
+        let (permissions, me) = (self.dossier().permissions(), self.peer.key());
+        let is_alone = || permissions.roster.members().all(|(key, _)| key == me);
+        self.dossier().now().founder() == Some(me)
+            && (!self.peer.home().is_recovered() || is_alone())
     }
 
     /// Notes that this copy holds all that a whole one does.
