@@ -181,8 +181,13 @@ impl Keyring {
 
     /// Keeps `secrets` under `passphrase` and in no other way, or without one, in the clear. If they have a
     /// paper, they gain a disk key.
-    pub fn keep(&self, secrets: Secrets, passphrase: Option<&str>) -> Result<(), Error> {
+    pub fn keep(&self, mut secrets: Secrets, passphrase: Option<&str>) -> Result<(), Error> {
         let _changing = self.changing();
+        // Another sealing may have drawn a key while this one waited. No one passphrase would open both.
+        let known = self.known().secrets.clone();
+        if let Some(known) = known.filter(|it| it.seed == secrets.seed) {
+            secrets.add(known);
+        }
         self.keep_while_changing(secrets, passphrase)
     }
 

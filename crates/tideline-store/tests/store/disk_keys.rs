@@ -135,3 +135,27 @@ fn a_process_that_waited_while_another_sealed_the_home_again_must_unlock_it_agai
         matches!(locked.log(&DOSSIER), Err(Error::Sealed(_))) && locked.needs_passphrase().unwrap()
     );
 }
+
+#[test]
+fn two_sealings_at_once_leave_a_home_that_one_passphrase_and_both_phrases_open() {
+    let root = tempdir().unwrap();
+    let home = lock(root.path());
+    home.seed_or(OWN).unwrap();
+    let rescues = std::thread::scope(|scope| {
+        let home: &Home = &home;
+        PASSPHRASES
+            .map(|it| scope.spawn(move || home.seal(it).unwrap()))
+            .map(|it| it.join().unwrap())
+    });
+    append(&mut home.log(&DOSSIER).unwrap(), &[0, 1, 2].map(Sample::keystroke));
+    drop(home);
+    for rescue in &rescues {
+        let copy = copy_of(root.path());
+        let home = lock(copy.path());
+        home.recover(OWN, Some(rescue), None).unwrap();
+        assert_has_all(&home);
+    }
+    let home = lock(root.path());
+    assert!(PASSPHRASES.iter().any(|it| home.unlock(it).is_ok()));
+    assert_has_all(&home);
+}
