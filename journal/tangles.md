@@ -47,7 +47,7 @@ The model has no first line: every line there has a head. Most of the engine's f
   deletion the tangle took over a mark and offered nothing for it. That is worse than before, so restored work keeps the cards of its sentences. It needs a record of which edit each restored one repeats.
 - **Deleting the guessing.** So `vetting`, `written_lines`, `other_lines`, `relocation` and `strays` are all still needed. The detection of dropped lines was sound, and was not replaced by claims.
 - **Naming every mark that a choice signed.** Some were for the collision in the next line, which the choice then settled unseen.
-- **Judging a witness only by changes within a sentence** marked sentences that nobody had changed. It is asked only where several people changed the inside.
+- **Judging a witness only by changes within a sentence** marked sentences that nobody had changed. Asking it only where several people changed the inside cured that, but was taken out again while `GET /collisions` was over its cost in the fuzzer's corpus. An edit at a sentence's very end can still hide a mark.
 
 ## Cost
 

@@ -23,6 +23,10 @@ pub(super) struct Claimed(OrdSet<(Char, Char, Op)>);
 store_fields!(Claimed { 0 });
 
 impl Claimed {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn take_in(&mut self, op: Op, effect: &Effect) {
         let Effect::Edit(Edit::Claim(claim)) = effect else { return };
         for Range { mut start, end } in union(claim.ranges.iter().cloned()) {

@@ -7,7 +7,7 @@ use super::{
     excerpt::Excerpt,
     inquiry::{Inquiry, fingerprint_of},
     reader::Reader,
-    sentence::ran_on,
+    sentence::{ends_item, ran_on},
     stretch::Stretch,
 };
 use crate::{Edit, graph::Effect, limits};
@@ -15,7 +15,14 @@ use crate::{Edit, graph::Effect, limits};
 impl Inquiry<'_> {
     /// Whether such a choice had seen all that has been done to it.
     pub fn was_chosen_with_its_list(&self, reader: &mut Reader) -> bool {
-        self.find_choice_of_list(reader).is_some()
+        // Few sentences are items, or follow one, and that is told without reading any more.
+        let (stretch, before) = (self.stretch, self.surroundings.start..self.cells.start);
+        let before = String::from_iter(
+            before.filter(|&it| stretch.is_shown(it)).map(|it| stretch.letter(it)),
+        );
+        let follows_item = before.contains('\n')
+            && [":", ";", "and", " or"].iter().any(|it| before.trim_end().ends_with(it));
+        (follows_item || ends_item(self.text)) && self.find_choice_of_list(reader).is_some()
     }
 
     fn find_choice_of_list(&self, reader: &mut Reader) -> Option<()> {

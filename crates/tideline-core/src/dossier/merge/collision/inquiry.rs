@@ -263,16 +263,7 @@ impl<'a> Inquiry<'a> {
     /// Whether someone chose this very text, or changed it knowing of exactly the changes that count.
     /// That is so of nearly every sentence, and is quick to tell.
     pub fn is_plain(&self) -> bool {
-        self.stretch.was_seen_whole(&self.contributions) && self.has_witness() || self.is_chosen()
-    }
-
-    /// Whether the last change to its surroundings is within it or its gaps, or else the last that is had seen all those.
-    /// Whoever changes the end of the sentence before may have had another between the two, and not have looked at this.
-    fn has_witness(&self) -> bool {
-        let last = self.contributions.iter().filter_map(|it| Some(it.last_counted?.1)).max();
-        let mut within = self.stretch.rows_in(&self.with_gaps);
-        within.any(|it| Some(it.last().1) == last)
-            || self.stretch.was_seen_whole(&self.stretch.contributions(&self.cells))
+        self.stretch.was_seen_whole(&self.contributions) || self.is_chosen()
     }
 
     /// Whether it reads as one of those who changed it left it, or is a list whose items do. This needs
@@ -313,10 +304,7 @@ impl<'a> Inquiry<'a> {
         if self.may_be_half(sight, &reading, index) {
             return None;
         }
-        // Only a change within it is a witness to what several people have done there.
-        let is_undisputed = self.stretch.was_seen_whole(&self.stretch.contributions(&self.cells));
-        let Cells { start, end } =
-            if is_undisputed { reading.surroundings(index) } else { reading.with_gaps(index) };
+        let Cells { start, end } = reading.surroundings(index);
         Some(start..end + 1)
     }
 

@@ -33,7 +33,7 @@ use super::{
     Collision, excerpt::Excerpt, inquiry::Inquiry, list::is_item, reader::Reader,
     sentence::runs_into,
 };
-use crate::{Char, Dossier, Op, limits};
+use crate::{Attribute, Char, Dossier, Op, dossier::formatting::Layer, limits};
 
 /// A mark that has been found, which a tangle may stand for.
 struct Seed {
@@ -88,6 +88,9 @@ impl Dossier {
     /// found. It removes the places that those stand for.
     pub fn collisions_of_lines(&self, places: &mut Vec<Char>) -> Vec<Collision> {
         let moves = self.stale_moves(places);
+        if places.is_empty() && moves.is_empty() || !self.may_have_tangles() {
+            return moves;
+        }
         let strands = &mut Strands::new(self);
         let mut sorted = places.clone();
         sorted.sort_by_cached_key(|&it| self.place_of(it));
@@ -266,6 +269,18 @@ impl Dossier {
             moves.into_iter().enumerate().filter(|it| !covered.contains(&Cause::Move(it.0)));
         found.extend(moves.map(|it| it.1));
         found
+    }
+
+    /// Whether any text has been claimed, or any line is recorded to have lost its head.
+    fn may_have_tangles(&self) -> bool {
+        let view = self.now();
+        let has_records = |root| {
+            [Attribute::GONE, Attribute::SEAM]
+                .into_iter()
+                .any(|it| !Layer::new(&view, root, it).is_unused())
+        };
+        !self.collision_index.claimed.is_empty()
+            || self.catalogue.documents.iter().any(|&it| has_records(self.graph.chars_of(it).start))
     }
 
     fn is_restorers_mark(&self, mark: Op) -> bool {
