@@ -449,3 +449,43 @@ The tables above miss two things.
 - **The audit's `must_withhold` is looser than they say.** A colleague's *unanswered* removal or confirmation excuses a bar even if that colleague's disk was never harmed. If nobody holds it then, it was never signed,
   and no laptop can have heard of it. `has_lost_permissions` takes the same proof. The remedy is for `can_excuse` to demand a harmed disk for every request, as it does for a contest.
 - **The timed tests have an easier machine.** Those in `TIMED_TESTS` ran beside other tests, and now run one at a time on cores of their own. Their deadlines are the same, but CI no longer holds them under load.
+
+## Changed after `8cb064d4`
+
+A checker who wrote none of these changes read every test that lost a line, and compared the names and bodies of all Rust tests, those inside `src` too. It built nothing.
+No deadline, seed or count of runs was eased. Five Rust tests are gone by name, and each has a successor below.
+
+### Looser
+
+| Test | Change | What is lost |
+|---|---|---|
+| `packaging/linux/check` | The 30 MB bound each download, where they bound the program | The program may now be any size that packs into 30 MB. That is [the price of one build](packaging.md). |
+| `gaps::a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted`, now `at_a_dropped_hub_…_nobody_is_said_to_come` | It was expected to fail. It passes by checking that Ben is told who has never been heard from there. | **Its one assertion, that Ben is not told "left", is gone, and he is still told so.** That stays among [the known issues](../docs/KNOWN_ISSUES.md). |
+| `gaps::a_gap_that_everyone_has_ends_when_all_have_answered`, `a_hub_remembers_only_so_many_emptied_mailboxes_…` | 401 more days pass in the first, and 401 for 31 in the second, so that slips expire too | The assertions stand, and `slips::` covers the shorter absence. Nothing shows that many mailboxes which hold only slips are bounded in the year between. |
+| `repeated_removals::after_a_loss` | It runs `accept-loss` only if there is damage | The tests that lose every proof no longer show that they reached the state which they are about. They should run it regardless. |
+| `a_move_that_a_copy_of_the_folder_has_made_is_not_made_again` | The import may sign notes, where it could sign nothing | That it signs nothing, which adoptions end by design. It now also demands the same text and no mark. |
+| Nine stories, and `lost_disk::nobody_is_stranded_by_a_lost_removal_that_keeps_work_…`, which are now tests of [limits](../docs/THREAT_MODEL.md#limits) | Each was expected to fail. It now asserts what the limit says: that honest work flows, and that nothing leaks once the removal is heard or its user has spoken. | No passing check was lost, but none demands the old right result, and **none of those behaviours has changed**, bar the word "final". Each row's two worlds were read, and do give a laptop the same bytes. |
+
+### As strict
+
+| Test | Change | Why |
+|---|---|---|
+| `hostile::a_member_who_always_gets_in_first_…`, `nor_can_he_keep_two_colleagues_apart_…`, `scripts/small/mailbox.jsonl` | The text is a third person's, which the victim passes on | They demanded that the saboteur fool an author about her own work, which was a bug. The checks and the number of visits stand, and `an_author_posts_her_own_work_…` demands the opposite for all three kinds of sabotage. **The old script now fails its two checks "fools its victim at first"**, since the text arrives. No step has changed its meaning. |
+| Tests of bars in `damage`, `every_file`, `lost_files`, `moving_hindered`, `restored`, `soundness` and `kept_notices`, and the stories' `spoil` | They lose the proofs of removals too | The fault is larger, and the assertions stand. The simulator's old days keep no proofs, so only 200 seeds try them. |
+| Three stories of lost removals, with `keeps_proofs=True` | They must hold | They spoil and delete just what they did |
+| Tests that call `sync_vouching` or `--still-a-member`, the harness's `sync_with` and `join`, and the audit's `sync_with` | They give the word that the default gave | The same world as before. So neither the lab nor the audit tries the new default, and only `vouching::` and the stories do. The audit's judges are unchanged. |
+| `vouching::a_restored_home_takes_…`, `a_copied_home_that_joins_…` | `--yes`, `--json` and a ticket must not vouch | Stricter. The old result was the leak. |
+| `a_proxy_that_cannot_be_used_is_not_passed_over`, now `a_setting_that_names_no_proxy_is_an_error` | `ftp://` for `socks5://`, which now works | The same assertion |
+| `an_answer_of_several_words_stays_with_its_label` | It was expected to fail, and is deleted | Its successor demands a mark, and 7,500 forms are searched. The label may still be typed again. |
+| `a_clause_that_is_moved_to_another_document_…` | It must pass, with one choice for two | Stricter: exactly one card in each document, and the same final text |
+| `exclude_a_shared_change`, the marks of direction, and the judges of `work_at_random` | They make the choice, demand the mark, and count a card's other passages as shown | Stricter, or the same. The first excuses a blank line, which is a known issue. |
+| Word's tracked changes, directions and comments in footnotes; the Hebrew and Japanese stories | They demand the right text, where a notice would do | Stricter |
+| `squatter.test.ts`, `kept-typing.test.ts`, `CrashWhileSealing` | Kept typing is decrypted before it is altered, and a crash must leave the home sealed | The same, or stricter. The first plants bare text, so only a new test plants a spoilt cipher. |
+| The cost fuzzer's `LEFT_OUT` | It gains `/refuse`, `/withdraw` and `/seal/assure` | All three are new, and do no work that grows with a history. No bound or entry of the corpus changed. The fuzzer signs no claim, and no comment with a time. |
+| Version numbers, typed records, new fields, `traced` | Plumbing | |
+
+### What CI runs
+
+The groups of `.config/nextest.toml` were read against the old Makefile's names. Every test that the old `.ci/run` ran is in one group that some part runs, the ignored attacks and the test of damage among them, and nothing is retried.
+So are the examples, both browser suites, the stories, the scripts and the simulator's seeds. Four slow-hub tests now run at once, and the stories share their processors with other tests, which is no easier.
+The attacks have half of the processors, where they had all. That slows attackers as well as victims, so a flood may be weaker than it was.

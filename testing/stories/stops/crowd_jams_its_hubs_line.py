@@ -7,7 +7,7 @@ pace all pages together so that the relay keeps a share, and spare those who hol
 Needs: root, 25 GB of memory, 12 cores, three minutes
 
 Fails with: the laptop
-Known issue: Load
+Known issue: A crowd at a hub
 Played by: `make known-bug-crowd`, since it needs a quiet machine for minutes.
 """
 from office import *

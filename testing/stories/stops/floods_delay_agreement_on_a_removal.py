@@ -5,7 +5,7 @@ Fix: fetch what it keeps from several partners at once.
 Needs: eight quiet cores, some minutes
 
 Fails with: to agree on the removal
-Known issue: Hostile members
+Known issue: Floods
 Played by: `make known-bug-floods`, since it needs a quiet machine for minutes.
 """
 from office import *

@@ -5,7 +5,7 @@ Fix: less work for each delivery. A profile shows no one cause.
 Needs: a quiet machine, 16 GB of memory, a quarter of an hour
 
 Fails with: to catch up
-Known issue: Load
+Known issue: Overload
 Played by: `make known-bug-overload`, since it needs a quiet machine for minutes.
 """
 from office import *

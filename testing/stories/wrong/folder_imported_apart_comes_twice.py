@@ -4,7 +4,7 @@ Cause: an import is signed as its user's own typing, and adopts only what its la
 Fix: have each import name its version and what it adds, and read those that are equal as one.
 
 Fails with: the new line is there 2 times; the new document is there 2 times
-Known issue: Imports
+Known issue: A folder imported twice
 """
 from office import *
 from texts import *

@@ -3,7 +3,7 @@ That leaves a blank line, or the words twice if they stood in the middle of the 
 
 Right result: the text that either choice gave.
 Fails with: both made one choice, and read
-Known issue: Marks
+Known issue: A choice made twice
 """
 from office import *
 from clients import apart, ask, make

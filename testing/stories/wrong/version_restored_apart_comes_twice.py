@@ -2,7 +2,7 @@
 
 Right result: the version, once.
 Fails with: both restored one version, and read
-Known issue: Undo
+Known issue: A version restored twice
 """
 from office import *
 from clients import apart, id_of, name_version, restore
