@@ -1,0 +1,28 @@
+"""Ann's disk loses her removal of Mal, and she accepts the loss. Its proof reaches Cat, another admin, who repeats it as `status` says. Every member's
+backups then fail, until each has run `accept-loss` or Ann changes any permission. With CONTROL=1 Ann repeats it too.
+
+Promise: the step that the alert offers settles a removal of which only word has come.
+Right result: backups pass, since nothing more can come.
+Cause: the proof stays as a notice, and nothing tells colleagues that its author has given it up (node dossier/lack.rs).
+Fails with: Cat's backups fail
+Known issue: A repeated removal
+"""
+from office import *
+from acts import board
+from disks import meet, spoil, written_by
+from upkeep import nightly
+
+
+def story():
+    ann, cat, mal = board("Ann Cat", editors="Mal")
+    spoil(ann, written_by(ann, lambda: ann.ask("revoke", "d", mal.key)), keeps_proofs=True)
+    ann.ask("accept-loss", "d")
+    meet(ann, cat)
+    for admin in [cat] if FAULT else [cat, ann]:
+        admin.ask("revoke", "d", mal.key)
+    assert meet(ann, cat).returncode == 0
+    if not nightly(cat)[1]:
+        yield "Cat's backups fail, though she has repeated the removal and holds all that anyone does"
+
+
+tell(story)
