@@ -8,6 +8,7 @@
 |---|---|---|
 | Two `seal` commands at once, through a running peer, both succeeded, and then neither passphrase opened the home. Each had drawn a key that did not hold the other's. | It drew no keys | A sealing takes in what was drawn while it waited: `two_sealings_at_once…` |
 | An admin's disk lost a removal, and she repeated it as `status` said. Its proof stayed as a notice, so every member's backups failed until each ran `accept-loss`, and so did every later newcomer's. | Only her own failed, until she accepted the loss | A notice is not awaited once its author has signed another in its place, and all standings are the same without it: `backups_pass_once_an_admin_has_repeated…` |
+| The same, but another admin repeated it. | Theirs passed | **Open:** `stops/lost_removal_that_another_admin_repeats_fails_every_backup`. To colleagues it looks like her backlog on its way, beside a like removal, and passing then would be untrue. Her `accept-loss` would have to sign something. |
 | Someone who works alone, and had once restored or recovered her home, failed every backup after the upgrade. She was told to sync with a colleague. | They passed | A founder's copy needs no such sync, unless her key was recovered and she has colleagues: `a_founders_copy_that…` |
 | A removal expired at the hub, and a colleague who came back sealed new work for its subject. | The same | **Open:** `access/removal_expires_at_the_hub_before_a_colleague_returns` |
 
@@ -24,10 +25,13 @@ Smaller things that stay:
 
 | Tried | Checked |
 |---|---|
-| 24 random stories of 34 steps, with four laptops and one or two hubs: killed visits and hubs, wiped and old hubs, restored laptops, absences of up to 45 days, a removal, and in about half an upgrade from 0.3.0 on the way | No backup passed without work that had been called left. The remover's later text never reached the removed. In the end all had every edit, and all backups passed. |
+| 48 random stories of 34 steps, with four laptops and one or two hubs: killed visits and hubs, wiped and old hubs, restored laptops, absences of up to 45 days, a removal, and in about half an upgrade from 0.3.0 on the way | No backup passed without work that had been called left. The remover's later text never reached the removed. In the end all had every edit, and all backups passed. |
 | 12 random stories of 22 steps, on one home: sealing, kills as the key's files appear, backups of any age unpacked over it, `dossiers` rescued alone, any earlier phrase, and upgrades | After each step the home opened, with every edit that it should have |
 | Three sealings while two peers saved 462 edits, and then a kill. Sealing with 0 to 8 blocks free. Each kind of key file lost. | Nothing was lost |
 | Four running peers with kills, a paused and a wiped hub, moved homes, and a removal in mid-edit | They agreed, and nothing leaked |
 | 4 MB of excluded work, with a wiped hub, an expired parcel, a restored archive, a newcomer and an upgrade | It reached the archive |
+| A home swapped for a new one six times, under 324 edits | All that were confirmed were there |
+| A hub with 3 MB of room, and a removal | Nothing leaked, and backups failed while work was lacking, as in 0.3.0 |
+| A lost demotion, and a readmission after a lost removal. A vote while a trustee was paused. | Both settled. The vote took 4 s, against 2 s in 0.3.0, on a busy machine. |
 
-Not tried: FUSE volumes, the keychain, full hubs, votes, the editor, and altered programs.
+Not tried: FUSE volumes, the keychain, restored voters, the editor, and altered programs.
