@@ -200,11 +200,18 @@ schemes:
 # The simulator at length, where `make test` tries a few hundred seeds.
 SIM_SEEDS ?= 0..100000
 MAIL_SEEDS ?= 0..1000
-.PHONY: sim
+.PHONY: sim sim-days sim-mail
 sim: build
-	failed=0; for seeds in "$(SIM_SEEDS)" "$(SIM_SEEDS) --charters" "$(MAIL_SEEDS) --mail"; do \
-		target/release/tideline-lab sim --seeds $$seeds || failed=1; \
+	$(MAKE) -k -j2 --output-sync=target sim-days sim-mail
+
+sim-days:
+	failed=0; for day in "" --charters; do \
+		target/release/tideline-lab sim --seeds $(SIM_SEEDS) $$day || failed=1; \
 	done; exit $$failed
+
+# More threads would only queue for the lock of SQLite's allocator.
+sim-mail:
+	target/release/tideline-lab sim --seeds $(MAIL_SEEDS) --mail --jobs 4
 
 # The fixed seeds that .ci/run tries, each with and without charters.
 .PHONY: sim-fixed
