@@ -242,3 +242,66 @@ for (const typesBetween of [false, true])
     await expect.poll(() => office.text(ann)).toBe(right);
     expect((await office.ask(ann, "collisions")).total).toBe(0);
   });
+
+/** Ben types "5" at the end of the line that has some words, and Ann then cuts that line. */
+async function cutUnderTypist(office: Office, first: string, words: string, earlier = "") {
+  const [ann, ben] = await office.found(fromMarkdown(first), { Ben: "editor" });
+  const page = await office.open(ben);
+  await sheet(page).getByText(words).click();
+  await type(page, "End");
+  if (earlier) await office.insert(ann, (await office.text(ann)).length, earlier);
+  await expect(sheet(page)).toContainText(earlier.replaceAll("\n", ""));
+  await type(page, "5");
+  const lineOf = async () => (await office.text(ann)).split("\n").find((it) => it.includes(words));
+  await expect.poll(lineOf).toContain(`${words}5`);
+  const line = `\n${await lineOf()}`;
+  await edit(office, ann, line, "", line.length);
+  await expect(sheet(page).locator(".cm-line")).toHaveCount(
+    (await office.text(ann)).split("\n").length,
+  );
+  return { ann, page, line };
+}
+
+for (const [words, added] of [
+  ["Schedule B", "\nThe prices in Schedule B5 are net."],
+  ["B", "\nSize of the paper:\nB5"],
+])
+  test(`a cursor in the deleted line ${words}5 does not jump into a colleague's new text`, async ({
+    office,
+  }) => {
+    const { ann, page } = await cutUnderTypist(office, `Top.\n\n${words}\n\nEnd.`, words, added);
+    await type(page, "7");
+    await expect.poll(() => office.text(ann)).toContain("7");
+    expect(await office.text(ann)).toMatch(new RegExp(`^Top\\.\\s?7\nEnd\\.${added}$`));
+  });
+
+test("a key that is typed in a row just as it is cut is kept, and its paste harms no other row", async ({
+  office,
+}) => {
+  const table = "| Item | Price |\n|---|---|\n| Sand | 13 |\n| Lime | 20 |\n\nEnd.";
+  const { ann, page, line } = await cutUnderTypist(office, table, "13");
+  await type(page, "7");
+  await expect(truth(page)).toHaveText(/^Saved/);
+  await edit(office, ann, "\nEnd.", line);
+  await expect(sheet(page)).toContainText("135");
+  await type(page, "Control+End X");
+  await expect.poll(() => office.text(ann)).toContain("X");
+  const text = await office.text(ann);
+  expect(text.replace("7", "")).toBe("Item\tPrice\nLime\t20\nSand\t135\nEnd.X");
+  expect(text).toContain("7");
+});
+
+test("a paste harms no other line that has been joined to what was typed since the cut", async ({
+  office,
+}) => {
+  const first = "Top.\n\nThe price is 13\n\nLoads end at five.\n\nEnd.";
+  const { ann, page, line } = await cutUnderTypist(office, first, "The price is 13");
+  await type(page, "7");
+  await expect.poll(() => office.text(ann)).toContain("7");
+  await edit(office, ann, "\nLoads", "", 1);
+  await edit(office, ann, "\nEnd.", line);
+  await expect(sheet(page)).toContainText("135");
+  await type(page, "X");
+  await expect.poll(() => office.text(ann)).toContain("X");
+  expect(await office.text(ann)).toBe("Top.\n7Loads end at five.\nThe price is 135X\nEnd.");
+});

@@ -44,9 +44,9 @@ export class Follower {
     });
     this.insertions.splice(INSERTIONS);
     const cut = (this.cut = cutAround(state, changes) ?? this.cut);
-    if (!cut) return;
+    if (!cut || cut.words.length < FEWEST_UNITS) return;
     for (const { from, to } of this.insertions) {
-      const offset = doc.sliceString(from, to).indexOf(cut.words);
+      const offset = placeIn(doc.sliceString(from, to), cut.words);
       if (offset >= 0)
         return EditorSelection.single(from + offset + cut.anchor, from + offset + cut.head);
     }
@@ -58,7 +58,10 @@ export class Follower {
     const aside = this.cut?.aside;
     this.cut = undefined;
     if (!aside || state.readOnly) return;
-    const insert = state.sliceDoc(aside.from, aside.to);
+    // A colleague may have deleted it, or run it into another line.
+    const own = state.doc.lineAt(aside.from);
+    if (!own.length || own.from !== aside.from || own.to !== aside.to) return;
+    const insert = own.text;
     const { from, to } = state.selection.main;
     const line =
       aside.to < state.doc.length
@@ -85,11 +88,14 @@ export class Follower {
     if (!line.length || (head > line.from && head < line.to)) return false;
     const [insert, from] = head === line.to ? [`\n${text}`, head + 1] : [`${text}\n`, head];
     const to = from + text.length;
-    view.dispatch({
+    const typed = state.update({
       changes: { from: head, insert },
       selection: { anchor: to },
       userEvent: "input.type",
     });
+    // The rules of editing allow no such line in a table.
+    if (typed.newDoc.length !== state.doc.length + insert.length) return false;
+    view.dispatch(typed);
     this.cut = { ...cut, aside: { from, to } };
     return true;
   }
@@ -123,6 +129,16 @@ export class Follower {
   }
 }
 
+/** Where an insertion has some words as a paste of them would, and not within a longer line. -1 if nowhere. */
+function placeIn(inserted: string, words: string): number {
+  for (let at = inserted.indexOf(words); at >= 0; at = inserted.indexOf(words, at + 1)) {
+    const before = inserted.slice(inserted.lastIndexOf("\n", at) + 1, at);
+    const [after] = inserted.slice(at + words.length).split("\n", 1);
+    if (!(before + after).trim()) return at;
+  }
+  return -1;
+}
+
 /** What some changes cut from the selection's line, if that has the selection in it. */
 function cutAround({ doc, selection }: EditorState, changes: ChangeSet): Cut | undefined {
   const { from: start, to: end, anchor, head } = selection.main;
@@ -132,13 +148,16 @@ function cutAround({ doc, selection }: EditorState, changes: ChangeSet): Cut | u
     const [from, to] = [Math.max(first, line.from), Math.min(last, line.to)];
     const isWholeLine = from === line.from && to === line.to;
     const isWithin = isWholeLine ? end <= to : from < start && end < to;
-    if (isWithin && to - from >= (isWholeLine ? 1 : FEWEST_UNITS))
-      cut = {
-        words: doc.sliceString(from, to),
-        anchor: anchor - from,
-        head: head - from,
-        isWholeLine,
-      };
+    if (!isWithin || to - from < (isWholeLine ? 1 : FEWEST_UNITS)) return;
+    // A short line is known only by the lines that were cut with it.
+    const all = to - from < FEWEST_UNITS ? doc.sliceString(first, last) : undefined;
+    const origin = all ? first + Number(all.startsWith("\n")) : from;
+    cut = {
+      words: all?.replace(/^\n|\n$/g, "") ?? doc.sliceString(from, to),
+      anchor: anchor - origin,
+      head: head - origin,
+      isWholeLine,
+    };
   }, true);
   return cut;
 }
