@@ -44,8 +44,7 @@ impl Inquiry<'_> {
             };
             for (change, cell) in crossings {
                 if !answers.cover([claim, change], cell) {
-                    losses.add(claim, cell..cell + 1, cell);
-                    losses.add(change, cell..cell + 1, cell);
+                    losses.add_crossing([claim, change], cell);
                 }
             }
         }

@@ -32,6 +32,8 @@ use crate::{Op, limits, ranges::union};
 pub(super) struct Loss {
     pub edit: Op,
     pub cells: Cells,
+    /// Whether its one cell only says where a [claim](super::claims) was crossed, and is no wording to offer.
+    pub is_crossing: bool,
 }
 
 /// What has been lost in one sentence, or beside it.
@@ -56,7 +58,17 @@ struct Clash {
 
 impl Losses {
     pub fn add(&mut self, edit: Op, cells: Cells, place: usize) {
-        self.wordings.push(Loss { edit, cells });
+        self.wordings.push(Loss { edit, cells, is_crossing: false });
+        self.places.insert(place);
+    }
+
+    pub fn add_crossing(&mut self, edits: [Op; 2], place: usize) {
+        let cells = place..place + 1;
+        self.wordings.extend(edits.map(|edit| Loss {
+            edit,
+            cells: cells.clone(),
+            is_crossing: true,
+        }));
         self.places.insert(place);
     }
 }
@@ -118,7 +130,8 @@ impl Inquiry<'_> {
 
         let here = |cell: usize| self.stretch.cell_from(stretch.chars[cell]);
         let all = self.stretch.chars.len();
-        let clip = |Loss { edit, cells }| Loss {
+        let clip = |Loss { edit, cells, is_crossing }| Loss {
+            is_crossing,
             edit,
             cells: here(cells.start)..all.min(here(cells.end - 1) + 1),
         };

@@ -115,7 +115,8 @@ impl Inquiry<'_> {
                 has_left[source].fill(true);
             }
         }
-        losses.iter().for_each(|it| has_left[it.cells.clone()].fill(false));
+        let lost = losses.iter().filter(|it| !it.is_crossing);
+        lost.for_each(|it| has_left[it.cells.clone()].fill(false));
         has_left
     }
 
