@@ -72,6 +72,10 @@ async fn clear_up_on(mut stops: Stops) {
 
 /// Deletes the drafts in a folder if nobody is writing there, and then takes a writer's lock.
 fn clear_and_lock(folder: &Path) -> Result<Option<File>, Problem> {
+    // A home's folder is locked for each use of its key's files, which would wait for this writer for ever.
+    if tideline_store::is_home(folder) {
+        return Ok(None);
+    }
     // A drop box cannot be opened, and a missing folder is reported when the draft is made.
     let Ok(lock) = File::open(folder) else { return Ok(None) };
     let is_refused = |outcome| matches!(outcome, Err(TryLockError::WouldBlock));

@@ -4,6 +4,8 @@
 //! a home pass for another version. Homes of version 1 have no such file, and others may have lost it,
 //! so without it the logs are asked.
 
+use std::path::Path;
+
 use crate::{
     HomePath,
     error::{At, Error},
@@ -31,6 +33,11 @@ pub(crate) fn require_readable(path: &HomePath, version: u32) -> Result<(), Erro
 pub(crate) fn declared(home: &HomePath) -> Result<Option<u32>, Error> {
     let version = |it: &HomePath| it.name().to_str()?.strip_prefix(MARKER_PREFIX)?.parse().ok();
     Ok(home.list().at(home)?.iter().filter_map(version).max())
+}
+
+/// Whether `folder` is marked as a home, of any version.
+pub fn is_home(folder: &Path) -> bool {
+    HomePath::of_folder(folder).is_ok_and(|it| matches!(declared(&it), Ok(Some(_))))
 }
 
 /// The latest version that any log in the folder `logs` declares.

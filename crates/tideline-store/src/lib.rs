@@ -58,7 +58,7 @@ mod unsealing;
 pub use anchor::Provenance;
 pub use error::{Damage, Error};
 use files::Durability;
-pub use format::FORMAT_VERSION;
+pub use format::{FORMAT_VERSION, is_home};
 pub use home::{Home, LockedHome};
 pub use home_path::HomePath;
 pub use log::{Block, Log, MAX_BLOCK_BYTES, Position, Replacement};

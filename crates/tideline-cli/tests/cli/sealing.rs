@@ -156,6 +156,17 @@ fn every_command_says_so_if_it_is_given_a_passphrase_that_protects_nothing() -> 
 }
 
 #[test]
+fn a_bundle_can_be_written_into_the_sealed_home_itself() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    seal(&sandbox, &ann)?;
+    let file = ann.home().join("d.bundle");
+    ann.run(&format!("{RIGHT} bundle write d '{}'", file.display()))?;
+    ann.run(&format!("{RIGHT} bundle read '{}'", file.display()))?;
+    Ok(())
+}
+
+#[test]
 fn a_sealed_key_that_is_lost_under_a_running_peer_is_written_again_still_sealed() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
