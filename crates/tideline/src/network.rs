@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
 use tideline_net::DialError;
 use tideline_node::{
-    Access, BadTicket, Decision, Error, Link, MailError, Network, OpenDossier, Ticket,
+    Access, BadTicket, Decision, Error, Link, MailError, Network, Obstacle, OpenDossier, Ticket,
 };
 use utoipa::ToSchema;
 
@@ -224,6 +224,16 @@ impl Service {
                 Err(leads_nowhere(ticket))
             }
             Err(Error::Dial(DialError::NoAnswer)) => Err(nobody_answered(ticket)),
+            Err(error @ Error::Stuck(Obstacle::DigestsDiffer | Obstacle::TheirCopyIsBehind)) => {
+                let heard =
+                    self.peer.with(ticket.dossier, |it| it.report().heard_witnesses).await?;
+                if let Some(source) = ticket.peers.iter().find(|it| heard.contains(&it.key)) {
+                    // A join that is pending would be tried again until an admin approves it.
+                    self.require_nothing_kept_from(ticket.dossier, source.key, Kind::Conflict)
+                        .await?;
+                }
+                Err(self.blame_proxy(error))
+            }
             joined => self.confirm_joining(joined.map_err(|it| self.blame_proxy(it))?).await,
         }
     }
@@ -371,10 +381,17 @@ pub async fn join(service: &Service, invitation: Invitation) -> Result<Created, 
         Kind::Invalid.because(error, hint)
     };
     let still_members = invitation.still_a_member.iter().map(|it| lookup::key(it));
-    let still_members = still_members.collect::<Result<_, _>>()?;
-    let joined = match Link::find(&invitation.ticket) {
-        Some(link) => service.join_by_link(&link.map_err(unusable)?).await,
-        None => service.join(&invitation.ticket.parse().map_err(unusable)?).await,
+    let still_members: Vec<_> = still_members.collect::<Result<_, _>>()?;
+    let link = Link::find(&invitation.ticket).transpose().map_err(unusable)?;
+    let ticket = match &link {
+        Some(link) => link.ticket.clone(),
+        None => invitation.ticket.parse().map_err(unusable)?,
+    };
+    let sources = ticket.peers.iter().map(|it| it.key).collect();
+    service.vouch_before_asking(ticket.dossier, sources, still_members.clone()).await?;
+    let joined = match link {
+        Some(link) => service.join_by_link(&link).await,
+        None => service.join(&ticket).await,
     }?;
     service.vouch_for(service.find(&joined.dossier).await?, still_members).await?;
     Ok(joined)

@@ -78,6 +78,25 @@ impl Service {
         Ok(())
     }
 
+    /// Takes the user's word for `people` before a sync with `partners`, which could not end while work
+    /// is kept back. Says whether there was a whole copy here to take it.
+    pub(crate) async fn vouch_before_asking(
+        &self,
+        id: OpId,
+        partners: Vec<Key>,
+        people: Vec<Key>,
+    ) -> Result<bool, Problem> {
+        let is_here = !people.is_empty() && self.peer.dossiers().contains(&id);
+        let rely = move |open: &mut OpenDossier| {
+            for who in people {
+                // A partner is about to say what they know now.
+                if partners.contains(&who) { open.rely_on(who) } else { open.rely_on_source(who) }
+            }
+            open.is_complete()
+        };
+        Ok(is_here && self.peer.with(id, rely).await?)
+    }
+
     /// Runs a `sync` with `peer`, given the people who the user says are `still_members`. It fails if
     /// work is kept from that peer for want of anybody's word.
     pub(crate) async fn sync_vouching(
@@ -87,16 +106,7 @@ impl Service {
         still_members: Vec<Key>,
         sync: impl Future<Output = Result<Progress, Error>>,
     ) -> Result<Progress, Problem> {
-        let named = still_members.clone();
-        let rely = move |open: &mut OpenDossier| {
-            for who in named {
-                // The peer is about to say what they know now.
-                if who == peer { open.rely_on(who) } else { open.rely_on_source(who) }
-            }
-            open.is_complete()
-        };
-        let is_here = !still_members.is_empty() && self.peer.dossiers().contains(&id);
-        let was_complete = is_here && self.peer.with(id, rely).await?;
+        let was_complete = self.vouch_before_asking(id, vec![peer], still_members.clone()).await?;
         let outcome = sync.await;
         if !was_complete && outcome.is_ok() {
             self.vouch_for(id, still_members).await?;
@@ -106,22 +116,33 @@ impl Service {
             Err(Error::Stuck(Obstacle::DigestsDiffer | Obstacle::TheirCopyIsBehind)) => true,
             Err(_) => false,
         };
+        if may_differ {
+            self.require_nothing_kept_from(id, peer, Kind::Pending).await?;
+        }
+        Ok(outcome?)
+    }
+
+    /// Fails, with this `kind` of problem, if the copy keeps its work from `peer` for want of anybody's word.
+    pub(crate) async fn require_nothing_kept_from(
+        &self,
+        id: OpId,
+        peer: Key,
+        kind: Kind,
+    ) -> Result<(), Problem> {
         let in_doubt = move |open: &mut OpenDossier| {
             let is_listening = open.is_complete() && open.report().must_listen;
             is_listening.then(|| Person::of(&open.dossier().now(), peer))
         };
-        if may_differ && let Some(person) = self.peer.with(id, in_doubt).await? {
-            return Err(Kind::Pending.because(
-                format!(
-                    "{person} was sent nothing, since this copy may be an old one that has \
-                     forgotten their removal"
-                ),
-                format!(
-                    "sync with a second colleague or a hub; or if you know that they are still a \
-                     member, add `--still-a-member {peer}`"
-                ),
-            ));
-        }
-        Ok(outcome?)
+        let Some(person) = self.peer.with(id, in_doubt).await? else { return Ok(()) };
+        Err(kind.because(
+            format!(
+                "{person} was sent nothing, since this copy may be an old one that has \
+                 forgotten their removal"
+            ),
+            format!(
+                "sync with a second colleague or a hub; or if you know that they are still a \
+                 member, add `--still-a-member {peer}`"
+            ),
+        ))
     }
 }

@@ -43,6 +43,24 @@ fn a_restored_home_takes_what_one_colleague_has_and_asks_before_it_sends() -> Re
 }
 
 #[test]
+fn a_restored_home_with_unsent_work_takes_that_word_with_a_ticket_too() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    colleague(&sandbox, &ann, "Cy", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    copy_back(&sandbox, &bob)?;
+    bob.run("edit d notes --at 0 --insert 'His. '")?;
+    ann.up()?;
+    let join = format!("join {}", ann.field("ticket d", "ticket")?);
+    let said = refusal(&bob, &join)?;
+    assert!(said.contains("forgotten") && said.contains("--still-a-member"), "{said}");
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    bob.run(&format!("{join} --still-a-member {}", ann.key))?;
+    assert_eq!(ann.run("cat d notes")?, "His. The tide");
+    Ok(())
+}
+
+#[test]
 fn a_copied_home_that_joins_waits_for_nobody_only_if_its_user_names_the_source() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let mut ann = founder(&sandbox)?;
