@@ -93,7 +93,7 @@ impl Mailbox {
         &mut self,
         replica: &Replica<D>,
     ) -> bool {
-        let is_in_sync = |key| replica.progress(key).is_some_and(|it| it.is_in_sync);
+        let is_in_sync = |key| replica.has_shown_the_same(key);
         let in_sync =
             self.reported.0.iter_mut().filter(|it| !it.1.tips.is_empty() && is_in_sync(*it.0));
         in_sync.map(|it| it.1.tips.clear()).count() > 0

@@ -97,8 +97,7 @@ impl Mailbox {
         if self.gap.loss.is_none() && !self.gap.may_lack_work(replica) {
             return is_news;
         }
-        let is_in_sync = |key| replica.progress(key).is_some_and(|it| it.is_in_sync);
-        self.take_answers(replica, is_in_sync) || is_news
+        self.take_answers(replica, |key| replica.has_shown_the_same(key)) || is_news
     }
 
     /// The same for those who have shown as much in the `other` mailbox, at the hub with this key, since

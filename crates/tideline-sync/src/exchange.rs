@@ -107,6 +107,13 @@ impl<D: Disk> Replica<D> {
         Some(self.sessions.get(&peer)?.progress(self.local(0)))
     }
 
+    /// Whether a connected member has sent all that they had to, and holds the same essentials. Unlike
+    /// [`Progress::is_in_sync`], this needs no receipt of theirs, which may never be read: their sync is
+    /// over once they have queued it, and either side may then stop.
+    pub fn has_shown_the_same(&self, peer: Key) -> bool {
+        self.sessions.get(&peer).is_some_and(|it| it.has_shown_the_same(self.local(0)))
+    }
+
     /// What a peer has named, and the catch-up with them has yet to bring.
     pub fn unreceived(&self, peer: Key) -> Vec<tideline_core::graph::Name> {
         self.sessions.get(&peer).map(Session::unreceived).unwrap_or_default()

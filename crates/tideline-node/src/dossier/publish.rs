@@ -70,7 +70,7 @@ impl OpenDossier {
         }
         self.replica.list_changes(self.events.receiver_count() > 0);
         if (self.is_half_copy || self.is_unmatched())
-            && self.report().peers.iter().any(|it| it.is_in_sync)
+            && self.replica.peers().any(|it| self.replica.has_shown_the_same(it))
         {
             self.note_rest_of_copy();
         }

@@ -69,8 +69,8 @@ impl OpenDossier {
         if !self.is_short_backup() {
             return;
         }
-        let peers = self.report().peers.into_iter();
-        let answered = self.note_answers(peers.filter(|it| it.is_in_sync).map(|it| it.peer));
+        let peers = self.replica.peers().filter(|&it| self.replica.has_shown_the_same(it));
+        let answered = self.note_answers(Vec::from_iter(peers));
         let is_colleague =
             |key| key != self.peer.key() && self.replica.access(key) == Access::Member;
         let members = self.dossier().permissions().roster.members();

@@ -50,6 +50,12 @@ impl Session {
         &self.known_holdings().confirmed
     }
 
+    /// Whether the peer is a member whose whole catch-up is stored, and whose digest is ours.
+    pub fn has_shown_the_same(&self, local: Local) -> bool {
+        self.conversation.has_received_all()
+            && matches!(&self.treatment, Treatment::Member(it) if it.digests_match(local))
+    }
+
     pub fn progress(&self, local: Local) -> Progress {
         let (graph, holdings) = (local.graph, self.known_holdings());
         let Statistics { received, duplicates, rounds, has_declined_their_own } = self.statistics;

@@ -161,8 +161,9 @@ impl<D: Disk> Replica<D> {
     /// Strikes `peer` off the trustees who are waited for, if they `have_sent_all` of a whole copy
     /// or are known to hold the same as we do.
     pub(crate) fn hear_trustee(&mut self, peer: Key, have_sent_all: bool) {
-        let is_in_sync = || self.progress(peer).is_some_and(|progress| progress.is_in_sync);
-        if self.unheard_trustees().contains(&peer) && (have_sent_all || is_in_sync()) {
+        if self.unheard_trustees().contains(&peer)
+            && (have_sent_all || self.has_shown_the_same(peer))
+        {
             self.soundness.rollback.heard_trustees.get_or_insert_default().insert(peer);
             self.end_wait_for_trustees();
             self.events.push_back(Event::InventoryChanged);

@@ -137,6 +137,25 @@ fn digests_that_differ_twice_running_block_a_sync() -> Result<()> {
     Ok(())
 }
 
+/// Bob's sync is over once he has queued his receipt, and Ann may be stopped before she reads it.
+#[test]
+fn a_colleague_shows_that_he_holds_the_same_before_his_receipt_comes() -> Result<()> {
+    for is_same in [false, true] {
+        let mut script = Script::begin()?;
+        let has_shown = |it: &Script| it.0.peer("ann").replica.has_shown_the_same(key("bob"));
+        script.say(&[script.hello()])??;
+        script.say(&Script::compare(0))??;
+        assert!(!has_shown(&script));
+        let same = script.0.copy("ann").now().essentials_digest();
+        let digest = if is_same { same } else { Digest([9; 32]) };
+        let status = Some(Status { digest, copy: CopyState::Complete, has_other_news: false });
+        script.say(&[Message::Flushed(End { epoch: 0, status })])??;
+        assert!(!script.0.progress("ann", "bob").is_in_sync);
+        assert_eq!(has_shown(&script), is_same);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_message_out_of_phase_closes_the_stream() -> Result<()> {
     let [holds, tips] = Script::compare(0);
