@@ -53,7 +53,8 @@ async fn run(history: &History, reach: Reach, homes: &Path) -> Result<(Costs, bo
     let has_set_aside = loaded < history.dossier.graph().end();
 
     let mut victim = Victim { peer, dossier, costs };
-    victim.settle().await?;
+    let chores = victim.settle().await?;
+    victim.costs.insert(format!("chores after opening{BLOCKING}"), Cost::of(chores, 0));
     if reach == Reach::Network {
         // A home that got its owner's work from a bundle is a restored one, and would wait for two members.
         victim.peer.with(dossier, |open| open.rely_on(Person::Deputy.key())).await?;
@@ -137,14 +138,21 @@ impl Victim {
         Ok([own, blocking + Effort::of_this_thread()])
     }
 
-    /// Waits until the dossier's thread has no chores left, which would be charged to some request.
-    async fn settle(&self) -> Result<()> {
+    /// Waits until the dossier's thread has no chores left, which would be charged to some request,
+    /// and gives what they took. It is idle while it waits for another thread to divide its log.
+    async fn settle(&self) -> Result<Effort> {
+        let probe = |open: &mut OpenDossier| (Effort::of_this_thread(), open.is_setting_aside());
+        let (mut before, mut was_busy) = self.peer.with(self.dossier, probe).await?;
+        let mut chores = Effort::default();
         for _ in 0..SETTLING_ROUNDS {
-            let [before, _] = self.efforts().await?;
             tokio::time::sleep(SETTLING).await;
-            if Cost::of(self.efforts().await?[0] - before, 0).steps < IDLE_STEPS {
-                return Ok(());
+            let (after, is_busy) = self.peer.with(self.dossier, probe).await?;
+            if Cost::of(after - before, 0).steps >= IDLE_STEPS {
+                chores = chores + (after - before);
+            } else if !was_busy && !is_busy {
+                return Ok(chores);
             }
+            (before, was_busy) = (after, is_busy);
         }
         bail!("the dossier's thread goes on working though nothing is asked of it")
     }

@@ -178,6 +178,11 @@ impl OpenDossier {
         self.set_aside.whole_copy(&self.replica)
     }
 
+    /// Whether another thread is setting excluded work aside. This one takes the last step.
+    pub fn is_setting_aside(&self) -> bool {
+        self.set_aside.is_busy()
+    }
+
     /// What is known of the excluded work that is set aside, without reading it.
     pub fn manifest(&self) -> &crate::Manifest {
         self.replica.manifest()
