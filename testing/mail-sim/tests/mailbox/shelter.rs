@@ -143,3 +143,33 @@ fn an_admin_is_never_told_that_a_removal_is_left_which_can_be_pushed_out() -> Re
     assert!((1..4).contains(&assurances), "the shelter was never full, or always");
     Ok(())
 }
+
+#[test]
+fn a_removal_outlives_the_parcels_of_its_month() -> Result<()> {
+    for absences in [&[31][..], &[31, 31, 337]] {
+        let mut office = office()?;
+        office.remove("ann", "mal")?;
+        office.visits(&["ann"])?;
+        absences.iter().for_each(|&days| office.days_pass(days));
+        assert_that_ben_hears(&mut office)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn urgent_junk_leaves_the_shelter_after_a_month_and_the_hub_with_the_slips() -> Result<()> {
+    let mut office = office()?;
+    let empty_bytes = office.hub.store.size_bytes();
+    flood(&mut office, None);
+    office.days_pass(31);
+    office.visits(&["ann", "ben", "mal", "ann"])?;
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    let ann = &office.people["ann"];
+    let unreached = ann.mailbox.reach(&ann.laptop.replica, true, |_| true).unreached;
+    assert!(unreached.iter().all(|it| it.1 != Shortfall::Exposed));
+    let lingering_bytes = office.hub.store.size_bytes();
+    office.days_pass(370);
+    assert!(office.hub.store.size_bytes() < empty_bytes.midpoint(lingering_bytes));
+    Ok(())
+}
