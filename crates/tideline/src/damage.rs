@@ -144,6 +144,7 @@ pub async fn accept_loss(
 }
 
 /// Signs word of the lost removals of the `barred`, or takes back the user's earlier word if they `readmit`.
+/// It also gives up what is left only as the user's own notices, for which colleagues' backups would wait for ever.
 fn tell_colleagues(desk: &mut Desk, barred: &[Key], readmit: bool) -> Result<(), Problem> {
     let (view, me) = (desk.dossier().now(), desk.me());
     let own = view.lost_removals().into_iter().filter(|&(_, op)| view.graph().author(op) == me);
@@ -151,8 +152,13 @@ fn tell_colleagues(desk: &mut Desk, barred: &[Key], readmit: bool) -> Result<(),
         true => own.map(|(who, _)| who).collect(),
         false => barred.iter().copied().filter(|&who| who != me).collect(),
     };
-    let edits =
-        Vec::from_iter(people.into_iter().map(|who| view.set(Setting::RemovalLost(who, !readmit))));
+    let permissions = desk.dossier().permissions();
+    let notices =
+        permissions.notice_entries().filter(|&it| permissions.ledger.get(it).author == me);
+    let notices = notices.map(|it| permissions.ledger.id(it));
+    let given_up = notices.filter(|&id| !view.has_given_up(me, id)).map(Setting::GivenUp);
+    let lost = people.into_iter().map(|who| Setting::RemovalLost(who, !readmit));
+    let edits = Vec::from_iter(lost.chain(given_up).map(|setting| view.set(setting)));
     if edits.is_empty() {
         return Ok(());
     }

@@ -1,11 +1,8 @@
-"""Ann's disk loses her removal of Mal, and she accepts the loss. Its proof reaches Cat, another admin, who repeats it as `status` says. Every member's
-backups then fail, until each has run `accept-loss` or Ann changes any permission. With CONTROL=1 Ann repeats it too.
+"""Ann's disk loses her removal of Mal, and she accepts the loss. Its proof reaches Cat, another admin, who repeats it as `status` says. Backups
+must wait until then, and no longer. With CONTROL=1 Ann repeats it too.
 
 Promise: the step that the alert offers settles a removal of which only word has come.
 Right result: backups pass, since nothing more can come.
-Cause: the proof stays as a notice, and nothing tells colleagues that its author has given it up (node dossier/lack.rs).
-Fails with: Cat's backups fail
-Known issue: A repeated removal
 """
 from office import *
 from acts import board
@@ -18,6 +15,8 @@ def story():
     spoil(ann, written_by(ann, lambda: ann.ask("revoke", "d", mal.key)), keeps_proofs=True)
     ann.ask("accept-loss", "d")
     meet(ann, cat)
+    if nightly(cat)[1]:
+        yield "Cat's backups pass, though she has only word of the removal"
     for admin in [cat] if FAULT else [cat, ann]:
         admin.ask("revoke", "d", mal.key)
     assert meet(ann, cat).returncode == 0

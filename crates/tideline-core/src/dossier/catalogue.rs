@@ -26,6 +26,7 @@ pub(crate) enum Subject {
     /// A digest of the person and the revocation.
     Waived([u8; 32]),
     RemovalLost(Key),
+    GivenUp(OpId),
     /// Each record is read by itself, so one value in force means nothing here.
     Transcribed,
     /// The id of the attachment. What is shown of it is decided fact by fact.
@@ -62,6 +63,7 @@ impl Subject {
             Setting::MovedFrom(_) => Self::MovedFrom,
             Setting::Waived(who, id) => Self::Waived(blake3::hash(&[who.0, id.0].concat()).into()),
             Setting::RemovalLost(who, _) => Self::RemovalLost(who),
+            Setting::GivenUp(id) => Self::GivenUp(id),
             Setting::Transcribed(_) => Self::Transcribed,
             Setting::Exhibit { ref attachment, .. } => Self::Exhibit(attachment.id()),
         }

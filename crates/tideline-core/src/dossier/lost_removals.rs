@@ -5,10 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use super::View;
-use crate::{Edit, Key, Op, Setting, graph::Effect, rule::Entry};
+use super::{View, catalogue::Subject};
+use crate::{Edit, Key, Op, OpId, Setting, graph::Effect, rule::Entry};
 
 impl View<'_> {
+    /// Whether `author` has said that she has lost the permission operation with this id for good.
+    pub fn has_given_up(&self, author: Key, id: OpId) -> bool {
+        self.settings().all_of(Subject::GivenUp(id)).any(|op| self.graph().author(op) == author)
+    }
+
     /// Each person whose removal an admin says that she has lost, with the edit that says so.
     pub fn lost_removals(&self) -> BTreeMap<Key, Op> {
         let subject = |op| match self.graph().piece(op).effect() {

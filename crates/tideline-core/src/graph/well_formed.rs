@@ -204,7 +204,7 @@ impl Graph {
     fn check_setting(&self, setting: &Setting) -> Result<(), Malformed> {
         match *setting {
             Setting::Title(_) | Setting::Hub(..) | Setting::MovedTo(_) => Ok(()),
-            Setting::RemovalLost(..) => Ok(()),
+            Setting::RemovalLost(..) | Setting::GivenUp(_) => Ok(()),
             Setting::WithheldHub(_) | Setting::ExposedHub(..) | Setting::ExposedHubOnLink(..) => {
                 Ok(())
             }

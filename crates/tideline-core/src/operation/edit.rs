@@ -109,6 +109,9 @@ pub enum Setting {
     /// Whether the author's disk has lost a removal of this person, who is to be sent nothing new until
     /// that is repeated. Only an admin can say so.
     RemovalLost(Key, bool),
+    /// That the author's disk has kept only the notice of this permission operation of hers, and she
+    /// has accepted the loss. Only an admin can say so. It changes nobody's standing.
+    GivenUp(OpId),
     /// A permission operation of an earlier dossier, for the members who do not hold that.
     Transcribed(Box<Transcription>),
     /// How an attached file is listed.
@@ -479,6 +482,7 @@ impl Setting {
                 | Self::MovedTo(_)
                 | Self::Waived(..)
                 | Self::RemovalLost(..)
+                | Self::GivenUp(_)
         )
     }
 
@@ -559,6 +563,10 @@ impl Setting {
                 out.put(&who.0);
                 out.put_byte((*is_lost).into());
             }
+            Self::GivenUp(id) => {
+                out.put_byte(21);
+                out.put(&id.0);
+            }
             Self::Transcribed(record) => {
                 out.put_byte(14);
                 record.encode(out);
@@ -595,6 +603,7 @@ impl Setting {
             15 => Self::ExposedHubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
             16 => Self::ProvenVersion(name(from)?),
             20 => Self::RemovalLost(Key::decode(from)?, from.flag()?),
+            21 => Self::GivenUp(OpId::decode(from)?),
             tag @ (hub::LISTING | hub::ON_LINK) => Self::decode_hub(tag, from)?,
             _ => return Err(Malformed::Unknown("setting").into()),
         })

@@ -108,20 +108,23 @@ pub(super) fn shows_in(dossier: &Dossier) -> bool {
     !signs.0.is_empty()
 }
 
-/// The notices whose authors have lost them and signed others in their place, once the history gives
-/// everyone the same standing without them. They are held for ever, and nothing more will come of them.
+/// The notices whose authors have lost them, and have said so or signed others in their place, once the history
+/// gives everyone the same standing without them. They are held for ever, and nothing more will come of them.
 fn redone_notices(dossier: &Dossier) -> BTreeSet<OpId> {
     let (permissions, mut redone) = (dossier.permissions(), BTreeSet::new());
     if permissions.notice_entries().next().is_none() || permissions.unsettled().next().is_some() {
         return redone;
     }
-    let ledger = permissions.ledger;
+    let (view, ledger) = (dossier.now(), permissions.ledger);
     let place = |entry| (ledger.get(entry).author, ledger.get(entry).prev);
     let applied = ledger.entries().filter(|&it| permissions.op_of(it).is_some());
     let taken = BTreeSet::from_iter(applied.map(place));
     for entry in permissions.notice_entries() {
         let (author, prev) = place(entry);
-        if taken.contains(&(author, prev)) || prev.is_some_and(|it| redone.contains(&it)) {
+        if taken.contains(&(author, prev))
+            || view.has_given_up(author, ledger.id(entry))
+            || prev.is_some_and(|it| redone.contains(&it))
+        {
             redone.insert(ledger.id(entry));
         }
     }

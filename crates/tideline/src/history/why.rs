@@ -189,6 +189,7 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
             "waived what the move left out of its records".into()
         }
         Setting::Waived(who, _) => format!("waived a removal of {who:.8} in the old dossier"),
+        Setting::GivenUp(_) => "gave up a change of permissions that was lost".into(),
         Setting::RemovalLost(who, true) => format!("barred {who:.8}, whose removal was lost"),
         Setting::RemovalLost(who, false) => format!("lifted the bar on {who:.8}"),
         Setting::MovedTo(None) => "called off the move to another dossier".into(),

@@ -79,6 +79,7 @@ pub(super) fn is_work(piece: &Piece) -> bool {
             | Setting::Transcribed(_)
             | Setting::Waived(..)
             | Setting::RemovalLost(..)
+            | Setting::GivenUp(_)
             | Setting::HubOnLink(..)
             | Setting::ExposedHubOnLink(..)
     )
