@@ -3,8 +3,8 @@
 use anyhow::Result;
 use tideline_core::Role;
 use tideline_hub::Store;
-use tideline_mail_sim::{Lie, Office};
-use tideline_mailbox::limits::QUOTA_BYTES;
+use tideline_mail_sim::{Lie, Office, junk, key};
+use tideline_mailbox::{limits::QUOTA_BYTES, wire::MailboxId};
 
 use crate::SLIP_DAYS;
 
@@ -59,14 +59,23 @@ fn a_slip_names_what_its_poster_relayed_earlier_even_if_she_loses_her_record() -
     Ok(())
 }
 
+/// The shelter is full, or the word would linger and Ben would collect it.
 #[test]
 fn a_removal_that_was_left_only_as_word_is_awaited_too() -> Result<()> {
     let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.hub.store = Store::open(None, 2_000_000)?;
+    office.visits(&["ann", "ben", "cy", "dee", "ann", "ben", "cy"])?;
+    for nth in 0..100 {
+        let request = junk(MailboxId([nth; 32]), &[], 0, true);
+        office.hub.store.answer(key(&format!("puppet {nth}")), &request, office.now_s);
+    }
+    assert!(office.says_all_is_collected("ben"));
     office.remove("ann", "dee")?;
     office.tell("ann", "cy")?;
     office.visits(&["cy"])?;
     office.days_pass(31);
     office.visits(&["ben"])?;
+    assert!(!office.knows_of_removal("ben", "dee"));
     assert!(!office.says_all_is_collected("ben"));
     office.tell("ann", "ben")?;
     assert!(office.says_all_is_collected("ben"));
