@@ -50,6 +50,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Slips, and what "left" and "whole" say](slips.md) | Each poster keeps one sealed list of all that she has left, which outlives her parcels, so an absentee waits for named work or for nothing |
 | [Trying to break disk keys, proofs and slips](breaking-trust.md) | Random and told stories on real programs found three regressions, of which part of one is left, and a removal that expires at a hub |
 | [Trying to break merged text](breaking-text.md) | The same random drafting on 0.3.0 and 0.4.0, and a cursor that took letters from other lines |
+| [Trying to break disk keys, proofs and slips](breaking-trust.md) | Random and told stories on real programs found three regressions, and a removal that expired at a hub |
 | [The mailbox](mailbox.md) | Each poster has their own keys, and one rule says what to post: whatever some member has not been left |
 | [One gate](gate.md) | Nothing leaves a laptop without a clearance, for which its hubs are really asked |
 | [Proofs](proofs.md) | A lost removal leaves its signed notice, which binds every colleague |

@@ -8,11 +8,14 @@
 |---|---|---|
 | Two `seal` commands at once, through a running peer, both succeeded, and then neither passphrase opened the home. Each had drawn a key that did not hold the other's. | It drew no keys | A sealing takes in what was drawn while it waited: `two_sealings_at_once…` |
 | An admin's disk lost a removal, and she repeated it as `status` said. Its proof stayed as a notice, so every member's backups failed until each ran `accept-loss`, and so did every later newcomer's. | Only her own failed, until she accepted the loss | A notice is not awaited once its author has signed another in its place, and all standings are the same without it: `backups_pass_once_an_admin_has_repeated…` |
-| The same, but another admin repeated it. | Theirs passed | **Open:** `stops/lost_removal_that_another_admin_repeats_fails_every_backup`. To colleagues it looks like her backlog on its way, beside a like removal, and passing then would be untrue. Her `accept-loss` would have to sign something. |
+| The same, but another admin repeated it. | Theirs passed | Her `accept-loss` signs that she has given it up, which counts as another in its place does: `stops/lost_removal_that_another_admin_repeats_fails_every_backup`. Without her word it looks like her backlog on its way, beside a like removal, and passing would be untrue. |
 | Someone who works alone, and had once restored or recovered her home, failed every backup after the upgrade. She was told to sync with a colleague. | They passed | A founder's copy needs no such sync, unless her key was recovered and she has colleagues: `a_founders_copy_that…` |
-| A removal expired at the hub, and a colleague who came back sealed new work for its subject. | The same | **Open:** `access/removal_expires_at_the_hub_before_a_colleague_returns` |
+| A removal expired at the hub, and a colleague who came back sealed new work for its subject. | The same | Sheltered parcels stay for 400 days: `access/removal_expires_at_the_hub_before_a_colleague_returns` |
 
-For the last, a hub could keep sheltered parcels as long as slips. But anyone can mark junk urgent, and it would then fill the shelter for 400 days, so that needs a rule for which to keep.
+For the lost removal, colleagues could instead have inferred it from a full sync with its author. That would not help a newcomer, or anyone who meets her only at a hub. If she never accepts the loss, they still wait.
+
+For the last, anyone can mark junk urgent, and it would fill the shelter for 400 days. So after 30 a parcel leaves the shelter, and is noted as lost as it was before. Laptops needed no change. A flood can then push it out, as it can a slip. Holding text back on a slip's ids alone would have let any member stop everyone's posts.
+`slips::a_removal_that_was_left_only_as_word_is_awaited_too` relied on the word's expiry. It now fills the shelter first, and keeps its days and assertions.
 
 Smaller things that stay:
 

@@ -15,7 +15,7 @@ def story():
     spoil(ann, written_by(ann, lambda: ann.ask("revoke", "d", mal.key)), keeps_proofs=True)
     ann.ask("accept-loss", "d")
     meet(ann, cat)
-    if nightly(cat)[1]:
+    if nightly(cat, "early.bundle")[1]:
         yield "Cat's backups pass, though she has only word of the removal"
     for admin in [cat] if FAULT else [cat, ann]:
         admin.ask("revoke", "d", mal.key)
