@@ -426,3 +426,33 @@ That refusal is [documented](../docs/OPERATING.md#backups), and is newer than th
 
 `make test-networks` passed whole, on a busy machine: 189 trials, none over 2.6 s. `make audit` was stopped after 14 of its 36 seeds, because the machine was overloaded.
 None of the 14 broke a promise, but 12 left one untested, which the audit counts as a failure. One storm of an independent test, seed 91020, failed *told* once, when no members were left. That was not traced.
+
+## Extended for 0.4.0, at 22e188c5
+
+A checker who wrote none of the code added six profiles and six checks for what 0.4.0 promises. [The patch](promise-checks-0.4.0.patch) applies to the outside check, which is not in this repository.
+
+| Profile | Check | Holds that |
+|---|---|---|
+| `vouch` | *vouching* | A restored home sends a lone colleague nothing for `--json`, `--yes`, a ticket, the API's default or another's name, and all once `--still-a-member` names them. |
+| `seal` | *sealing* | Each of four sealings gives 36 new words, which go on opening the home. No earlier passphrase or backup, nor 24 words, opens later work by the program's own commands. |
+| `receipts` | *receipts* | The time, the holders and the unheard that come with "left at a hub" are true. Every profile with a hub is held to this. |
+| `push` | *pushed* | An idle laptop that reaches only a hub hears of a removal there within 2 s. |
+| `spoilt` | *proofs* | A removal whose block is spoilt binds its holder and her colleagues, and her new work reaches them and not its subject. |
+| `archives` | *whole* | A bundle that passes for whole has all that its maker had saved, been shown or been left, and no half of an import. |
+
+The sixteen earlier profiles are unchanged, and no upgrade step called for a change. *saved* and *intact* now know of the one new fault: they expect the loss and the damage that `spoilt` itself causes, and no other.
+The judge was told 24 new lies, and caught them all. One it first missed, because the hub was off for too short a time, so that outage is longer now.
+The first `push` passed on 0.3.0 too, probably since a laptop that has just lost its colleagues redials and so hears the alarm. It now restarts first, and 0.3.0 fails it.
+The first `archives` broke its sync before anything had come, and now waits for part of the import.
+
+Not checked: expiry at hubs, set-aside and stranded work, the round before a vote, a home that goes away, readmission, evidence, proxies, imports of Word files and upgrades.
+
+The trials ran on the debug build, with seeds 301 to 307, beside compilers and CI. Of 17 runs, one broke down by a fault of its new story, and four had breaches, whose verdicts stand:
+
+| Run | Check | What the record shows |
+|---|---|---|
+| `vouch` 301 and 307 | *vouching* | **A bug.** On a restored home with unsent work, `join TICKET --still-a-member KEY` failed after 8 s, saying that the two sides still differ, and sent nothing. It took the user's word only after a sync that could not end without it. Nothing was lost or leaked. `join` has been changed since. |
+| `mailbox` 303 | *final* | A removal was only on its author's disk and one hub, and the story destroyed both before anyone came. Another admin then removed the same person, keeping three later edits. The judge excuses a removal that was lost with its disks only if no other of that person survives. |
+| `paperwork` 303 | *bundles* | A laptop with an empty disk got its first copy between the reading of its log and the writing of a bundle. The judge calls that failed reading a breach. The bundle was a member's, and passed. |
+
+The last two are faults of the check, which was not changed for them. One thing is as documented, and may surprise: just after a hub is wiped, a reader's bundle passes for whole without what colleagues had left there, since nothing names that work.
