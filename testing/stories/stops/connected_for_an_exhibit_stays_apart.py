@@ -34,6 +34,13 @@ def thin_line(peer):
     return "127.0.0.1:%d" % line.getsockname()[1]
 
 
+def close_direct_line(*peers):
+    """Otherwise the two may find it, and the fetch is over at once."""
+    ports = "{ %s }" % ", ".join(peer.listen.split(":")[1] for peer in peers)
+    rules = "table inet thin { chain arriving { type filter hook input priority 0; udp sport %s udp dport %s drop; }; }" % (ports, ports)
+    subprocess.run(["nft", rules], check=True)
+
+
 def story():
     members = crowd(40, awake=6)
     ann, ben, office, shut = members[0], members[1], members[2:6], members[6:]
@@ -47,6 +54,7 @@ def story():
     assert not FAULT or until(lambda: len(ann.partners()) == len(office)), "her office did not gather"
     ann.learn(shut if FAULT else [])
 
+    close_direct_line(ann, ben)
     ann.api("network", {"peers": [{"key": ben.key, "address": thin_line(ben)}]})
     fetch = subprocess.Popen(ann.command("fetch", "d", "film", PLACE / "fetched"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     CLEANUP.append(fetch.kill)
