@@ -482,6 +482,8 @@ No deadline, seed or count of runs was eased. Five Rust tests are gone by name, 
 | Word's tracked changes, directions and comments in footnotes; the Hebrew and Japanese stories | They demand the right text, where a notice would do | Stricter |
 | `squatter.test.ts`, `kept-typing.test.ts`, `CrashWhileSealing` | Kept typing is decrypted before it is altered, and a crash must leave the home sealed | The same, or stricter. The first plants bare text, so only a new test plants a spoilt cipher. |
 | The cost fuzzer's `LEFT_OUT` | It gains `/refuse`, `/withdraw` and `/seal/assure` | All three are new, and do no work that grows with a history. No bound or entry of the corpus changed. The fuzzer signs no claim, and no comment with a time. |
+| The cost fuzzer's `settle` | It waits for the last step of setting work aside, which it charged to whichever request came then | That step is now a stage of its own, under the same limit. The two are no longer added together, which they were only by chance. |
+| `slips::a_removal_that_was_left_only_as_word_is_awaited_too` | It fills the hub's shelter first, since the word now lingers otherwise | The same days and assertions, and two more. `shelter::` has the other case. |
 | Version numbers, typed records, new fields, `traced` | Plumbing | |
 
 ### What CI runs
