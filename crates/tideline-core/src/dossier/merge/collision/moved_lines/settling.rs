@@ -119,8 +119,8 @@ impl Dossier {
                         slot,
                         layers.value_at(Attribute::PARAGRAPH, original),
                     ));
-                    continue;
                 }
+                // A head needs these too: what is typed at the start of its line takes them from it.
                 for attribute in OF_WORDS.into_iter().chain([Attribute::NOTE]) {
                     let mut has = |char| !layers.value_at(attribute, char).is_empty();
                     // A format that only the copy has, such as one that the mover gave it since, spreads as usual.
