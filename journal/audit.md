@@ -181,6 +181,16 @@ at a time on eight cores, which nearly halved the edits that were signed, so the
 | The lost block's original test is back, and its weakened twin is gone | Stricter |
 | The bound on needless marks went from a third to an eighth | Not comparable, since the oracle now excuses more. The test for missed marks is stricter: to have had a sentence on screen is no longer to have written it. |
 
+## A drill that no longer lost its removal
+
+Once removals had [spare proofs](proofs.md), eleven tests failed, because their drill no longer made anyone withhold work. Ann lost her log, but her removal
+of Eve came back from its proof, so she barred nobody and nothing was repeated. That step now deletes both copies of the proofs too. No check has changed, and
+the storms' faults are as they were.
+
+In the record with the proofs kept, the other members had one text, and Eve was given nothing new. But she stayed on the roster, so the checker found
+*convergence* and *exhibits* broken for her, and the recorder repeats a removal only where somebody is barred. A storm in which a log loses the only copy of
+an honest member's removal would fail in the same way.
+
 ## The runs up to `27b17ac`
 
 The excuse in failure 1 and the leniency in failure 6 have since been [taken out](promise-checks.md).

@@ -102,10 +102,11 @@ impl<'a> Drill<'a> {
         self.agree().map(drop)
     }
 
-    /// Ann removes Eve, loses her log before anyone has heard, and types on. So does Bob.
+    /// Ann removes Eve, loses her log and the proofs before anyone has heard, and types on. So does Bob.
     pub fn lose_a_removal(&mut self) -> Result<()> {
         self.cut_off(&[ANN])?;
         self.sign(ANN, Request::Revoke(self.key(EVE)))?;
+        self.victims[ANN].lose_proofs()?;
         self.crash(ANN, Fault::LostLog)?;
         self.network.heal();
         self.agree()?;

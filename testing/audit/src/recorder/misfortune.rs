@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, thread::sleep, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use tideline_disk_faults::{Disk, copy_home, flip_bytes};
 use tideline_netem::{Host, Network};
@@ -147,6 +147,16 @@ impl<'a> Victim<'a> {
             Fault::Kill | Fault::Pause | Fault::Unplug | Fault::FullDisk => {}
         }
         self.laptop.span(backed_up.unwrap_or_else(now), Event::Fault(fault))
+    }
+
+    /// Kills the peer, and deletes both copies of its proofs of removals, as part of the
+    /// [crash](Self::crash) that must follow. Either copy would bring back a removal that the log loses.
+    pub fn lose_proofs(&self) -> Result<()> {
+        self.stop()?;
+        ["proofs", "proofs-copy"].into_iter().try_for_each(|name| {
+            let record = format!("records/{}.{name}.record", self.laptop.cast.dossier);
+            fs::remove_file(self.laptop.home.join(record)).with_context(|| format!("no {name}"))
+        })
     }
 
     /// Attached files would draw most of the flips away from the log, so they get some of their own.
