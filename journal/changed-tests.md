@@ -484,6 +484,8 @@ No deadline, seed or count of runs was eased. Five Rust tests are gone by name, 
 | The cost fuzzer's `LEFT_OUT` | It gains `/refuse`, `/withdraw` and `/seal/assure` | All three are new, and do no work that grows with a history. No bound or entry of the corpus changed. The fuzzer signs no claim, and no comment with a time. |
 | The cost fuzzer's `settle` | It waits for the last step of setting work aside, which it charged to whichever request came then | That step is now a stage of its own, under the same limit. The two are no longer added together, which they were only by chance. |
 | `slips::a_removal_that_was_left_only_as_word_is_awaited_too` | It fills the hub's shelter first, since the word now lingers otherwise | The same days and assertions, and two more. `shelter::` has the other case. |
+| `stops/connected_for_an_exhibit_stays_apart` | It closes the direct line between the two | Setting up only. The fetch must now stay on the thin line, as the story always meant. |
+| The audit's `lose_a_removal` | Ann loses her proofs with her log | The fault is larger, and no judge or lie changed. The drill does not play a removal whose proof survives. |
 | Version numbers, typed records, new fields, `traced` | Plumbing | |
 
 ### What CI runs
