@@ -37,7 +37,9 @@ impl Cells<'_> {
             unsure[old] = if !cell.is_unique || !news[new].is_unique {
                 !is_in_place || is_unsure(above)
             } else if cell.is_short && follows_label {
-                !is_in_place || has_moves && is_unsure(above)
+                // One that is left first, with nothing moved, is the answer to no other label.
+                let is_left_first = new == 0 && !has_moves;
+                !is_in_place && !is_left_first || has_moves && is_unsure(above)
             } else if cell.is_label() && !follows_label {
                 false
             } else if self.are_same(label) {

@@ -45,6 +45,11 @@ fn a_plain_edit_claims_nothing() {
 }
 
 #[test]
+fn dropping_the_first_item_of_a_list_claims_nothing() {
+    assert_eq!(claimed("Rent\nTerm\nLaw", "Term\nLaw"), [""; 0]);
+}
+
+#[test]
 fn a_sentence_that_is_moved_is_claimed_without_its_neighbours() {
     let new =
         LEASE.replace(" It is due monthly.", "").replace("Signed", "It is due weekly.\nSigned");
