@@ -42,7 +42,7 @@ struct Seed {
     chars: Vec<Char>,
     /// A character of each text that it may be a rewording of.
     sources: Vec<Char>,
-    /// Whether anything there has been moved or claimed, or has come to be in another line.
+    /// Whether anything there has been moved or claimed, or is in another line since a recorded change of lines.
     is_lively: bool,
     /// Whether it has an open mark for restored work. Whoever restores has seen the merged text, so no version is its author's.
     is_restored: bool,
@@ -307,8 +307,9 @@ impl Strands<'_> {
             .clone()
             .filter(|&it| stretch.letter(it) == '\n' && self.is_known(stretch.chars[it]));
         let heads = Vec::from_iter(heads);
-        let is_lively = heads.iter().any(|it| !stretch.is_shown(*it) || inquiry.cells.contains(it))
-            || !stretch.claims.is_empty()
+        let crosses_lines =
+            heads.iter().any(|it| !stretch.is_shown(*it) || inquiry.cells.contains(it));
+        let is_moved_or_claimed = !stretch.claims.is_empty()
             || stretch.notes.iter().any(|it| dossier.move_of(it.1).is_some());
         let is_beside_gap =
             heads.iter().any(|&it| !stretch.is_shown(it) && self.is_gone(stretch.chars[it]));
@@ -319,8 +320,11 @@ impl Strands<'_> {
         } else {
             stretch.chars[inquiry.own.start]
         };
-        let chars =
-            [start].into_iter().chain(heads.into_iter().map(|it| stretch.chars[it])).collect();
+        let heads = heads.into_iter().map(|it| stretch.chars[it]);
+        let chars = Vec::from_iter([start].into_iter().chain(heads));
+        // Sides are dear to find, and lines that were only typed in would keep their sentences' cards anyway.
+        let is_lively = is_moved_or_claimed
+            || crosses_lines && (is_beside_gap || chars.iter().any(|&it| self.has_line_record(it)));
         let arrivals = stretch.notes.iter().filter(|it| inquiry.cells.contains(&it.0));
         let arrivals = arrivals.filter_map(|it| {
             dossier.move_of(it.1).filter(|moved| moved.copy.start == stretch.chars[it.0])
@@ -333,6 +337,15 @@ impl Strands<'_> {
             is_lively,
             is_restored,
             is_beside_gap,
+        })
+    }
+
+    /// Whether the strand of a character is recorded to have been dropped, claimed or made the first line.
+    fn has_line_record(&mut self, char: Char) -> bool {
+        self.at(char).is_some_and(|strand| {
+            strand.was_dropped() && (strand.was_pushed_down || self.is_gone(strand.head))
+                || !strand.is_root() && self.is_lead(strand.head)
+                || strand.rows.iter().any(|it| it.kind == Kind::Claim)
         })
     }
 
