@@ -131,5 +131,6 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [A marked-up Word file](marked-up-word-files.md) | Proposals and comments come in as comments, and what LibreOffice needs on the way out |
 | [Phrases in transcripts](phrases-in-transcripts.md) | Every match is a result, and a phrase runs past the numbers of lines and pages |
 | [CI](ci.md) | It names what failed, and no test depends on luck |
+| [CI in twenty minutes](ci-in-twenty-minutes.md) | One queue of tests, two stages, and one optimized build, which is shipped |
 | [Work that never landed](unlanded.md) | What a second run of 40,000 peers found |
 | [The cost of format 7](cost-of-format-7.md) | What its fixes take in time, bytes and availability |

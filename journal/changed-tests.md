@@ -462,7 +462,7 @@ No deadline, seed or count of runs was eased. Five Rust tests are gone by name, 
 | `packaging/linux/check` | The 30 MB bound each download, where they bound the program | The program may now be any size that packs into 30 MB. That is [the price of one build](packaging.md). |
 | `gaps::a_dropped_hub_that_was_left_early_and_then_wiped_is_not_trusted`, now `at_a_dropped_hub_…_nobody_is_said_to_come` | It was expected to fail. It passes by checking that Ben is told who has never been heard from there. | **Its one assertion, that Ben is not told "left", is gone, and he is still told so.** That stays among [the known issues](../docs/KNOWN_ISSUES.md). |
 | `gaps::a_gap_that_everyone_has_ends_when_all_have_answered`, `a_hub_remembers_only_so_many_emptied_mailboxes_…` | 401 more days pass in the first, and 401 for 31 in the second, so that slips expire too | The assertions stand, and `slips::` covers the shorter absence. Nothing shows that many mailboxes which hold only slips are bounded in the year between. |
-| `repeated_removals::after_a_loss` | It runs `accept-loss` only if there is damage | The tests that lose every proof no longer show that they reached the state which they are about. They should run it regardless. |
+| `repeated_removals::after_a_loss` | It runs `accept-loss` only if there is damage | The tests that lose every proof no longer show that they reached the state which they are about. They now run it regardless again. |
 | `a_move_that_a_copy_of_the_folder_has_made_is_not_made_again` | The import may sign notes, where it could sign nothing | That it signs nothing, which adoptions end by design. It now also demands the same text and no mark. |
 | Nine stories, and `lost_disk::nobody_is_stranded_by_a_lost_removal_that_keeps_work_…`, which are now tests of [limits](../docs/THREAT_MODEL.md#limits) | Each was expected to fail. It now asserts what the limit says: that honest work flows, and that nothing leaks once the removal is heard or its user has spoken. | No passing check was lost, but none demands the old right result, and **none of those behaviours has changed**, bar the word "final". Each row's two worlds were read, and do give a laptop the same bytes. |
 

@@ -54,6 +54,12 @@ The model has no first line: every line there has a head. Most of the engine's f
 A tangle only describes marks that the survey found. Each line is read once for each list, and beyond 64 lines, 128 K characters or 16 sides the sentences keep their own cards. So a hostile
 author can turn one card into several, and can remove none. A claim is charged by its length, and is judged on the sentence's budget: one that cannot be afforded is marked.
 
+## It broke the main job
+
+`wrong/main_job_at_full_size` showed its views after 35 and 54 s, where ten are promised. No smaller test noticed. Once any line of a dossier had been dropped, sides were worked out for every marked sentence that crossed a
+newline, though only lines with a record of a drop, a move or a claim ever get such a card. That record is now looked for first. `collisions` on the story's dossier, with the same 5,368 marks, went from 26 s in an
+optimized build to 3.4 s in `dev`, once each on a busy machine. Sides are still found at each listing, so a dossier with thousands of open marks on *dropped* lines would be slow.
+
 ## Marks, before and after
 
 On 302 sessions of random edits to prose (`every_sentence_was_seen_by_someone_or_is_marked`) there are 190 marks, 18 of them needless, both before and after. Typing in different sentences

@@ -13,7 +13,10 @@ use crate::{colleague, founder, reads_news_at};
 /// Ann has removed Eve, and then the admin Sam. Bob has lost Sam's removal, has accepted that, and has
 /// written a secret. The admin Cat and the reader Ed never heard of it. Gives Bob, Sam, Cat, Eve and Ed.
 fn after_a_loss(sandbox: &Sandbox) -> Result<[Laptop<'_>; 5]> {
-    after_losing(sandbox, lose_word)
+    after_losing(sandbox, |sandbox, before, ann, bob| {
+        lose_word(sandbox, before, ann, bob)?;
+        bob.run("accept-loss d --yes").map(drop)
+    })
 }
 
 /// The same, where `lose` says what becomes of his word of it.
