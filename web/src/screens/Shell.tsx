@@ -4,7 +4,7 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import { catchDroppedFiles } from "../exhibits/Attaching";
 import { Failure } from "../parts/Form";
 import { Dossier } from "../peer/dossier";
-import { go, type Page, route } from "../route";
+import { go, link, type Page, presentRoute, route } from "../route";
 import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
 import { hasBanner, WorkWaiting } from "./Attention";
@@ -203,7 +203,12 @@ function Content({ dossier }: Within) {
 }
 
 function Open({ dossier, document }: Within & { document: string }) {
-  useEffect(() => go({ dossier: dossier.id, page: "write", document }, "replace"), []);
+  const from = link(route.value);
+  useEffect(() => {
+    // This runs after the page is drawn, by when the user may have gone elsewhere.
+    if (link(presentRoute()) === from)
+      go({ dossier: dossier.id, page: "write", document }, "replace");
+  }, [from]);
   return null;
 }
 
