@@ -3,7 +3,10 @@
 **The problem.** `.ci/run` took 40 to 44 minutes on 32 cores, for about eleven of work. It had six stages, each as long as its slowest part. Cargo ran 74 test programs one after another, 400 stories ran four at a time, and
 everything was built three times.
 
-All times below were taken once, on a machine with about twice as much work as processors.
+**The result.** With no `target` folder and the crates already downloaded, it took 1,160 s, once: 503 for the first stage, and 657 for the second. Beside the other builds, the optimized one took 313 s with its three suites.
+`make build` by itself and `make check` have not been timed.
+
+The other times below were taken once, on a machine with about twice as much work as processors.
 
 ## One queue
 
@@ -55,3 +58,5 @@ Moving more tests to `make test-long` would meet the figure only by checking les
 
 Seven strands of work had each passed their own tests. Together they failed in seven ways, of which three were faults of the product that only a wide run met: a deadlock in `bundle write` to the home's own folder,
 [slow collisions at full size](tangles.md#it-broke-the-main-job), and a format that spread into a chosen line. One story had always depended on luck: its fetch escaped the thin line in 8 of 30 runs of the last release.
+
+The second run failed one browser test, by a race in the editor: the move to a dossier's first document could replace a page that had just been chosen. `navigation.test.ts` forces it.

@@ -456,3 +456,15 @@ The trials ran on the debug build, with seeds 301 to 307, beside compilers and C
 | `paperwork` 303 | *bundles* | A laptop with an empty disk got its first copy between the reading of its log and the writing of a bundle. The judge calls that failed reading a breach. The bundle was a member's, and passed. |
 
 The last two are faults of the check, which was not changed for them. One thing is as documented, and may surprise: just after a hub is wiped, a reader's bundle passes for whole without what colleagues had left there, since nothing names that work.
+
+## At d8a5cb7f
+
+The same checker ran the extended check on the final programs, with seed 410801, five runs at a time on six or seven cores each. No run was repeated.
+**Of 22 profiles, 18 kept every promise, among them all six new ones, and `large` breached *views*.** The time limit stopped `exhibits`, `commute` and `apart` before any verdict. The members agreed within 0.9 s.
+
+The breach is a bug. Laptops with the same operations gave different old words (`former_quote`) for a comment whose words had all been replaced: in one, `raft\nThe ` against `raft The tenant owes 1335 pounds.\nThe `.
+Texts, permissions and every other view agreed. It showed in both surveys, in eleven comparisons. By reading, `former_quotes` in `dossier/remarks.rs` orders insertions and deletions by their arrival, which differs between laptops, where it needs their causal order.
+
+There was no time to play the unchanged check by itself. Its stories are the same, and its judge gave the same verdicts on the 13 records that it could judge. `vouch` now passes, so `join --still-a-member` is fixed.
+
+A build ran beside it at idle priority. The cause of the breach is that `former_quotes` orders edits by their arrival. It is open, with a story. Only a line of the editor's routing changed after this check.
