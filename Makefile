@@ -5,12 +5,46 @@ build: editor
 	cargo build --release --locked -p tideline-cli -p tideline-lab
 
 # Leaves the packages for this system in target/dist, with their checksums.
-.PHONY: dist test-dist
-dist: build
+# Where MinGW and NSIS are installed, that includes the installer for Windows.
+.PHONY: dist dist-native dist-windows test-dist
+dist: dist-native $(if $(and $(shell command -v x86_64-w64-mingw32-gcc),$(shell command -v makensis)),dist-windows)
+
+dist-native: build
 	packaging/build target/release/tideline target/dist
 
-test-dist: dist
+dist-windows: editor
+	packaging/windows/build release target/dist
+
+test-dist: dist-native
 	packaging/linux/check target/dist
+	packaging/macos/check target/release/tideline
+
+# Type-checks and lints the program for a Mac. Its C is not compiled, since that takes Apple's SDK.
+.PHONY: check-macos
+check-macos: editor
+	CC_aarch64_apple_darwin=true AR_aarch64_apple_darwin=$(CURDIR)/packaging/macos/empty-archive \
+		packaging/cargo-for aarch64-apple-darwin clippy --locked --profile trial -p tideline-cli -- -D warnings
+
+# Tries the build for Windows under Wine: the tests of the platform and the store, and then the installer,
+# with a Linux peer and a browser. WINDOWS_PROFILE=release tries the very program that is shipped.
+WINDOWS_PROFILE ?= trial
+WINDOWS_TEST = packaging/cargo-for x86_64-pc-windows-gnu test --locked --profile trial -p tideline-platform -p tideline-store
+# The others try every byte of a file or seal a home many times, which takes Wine many minutes.
+WINDOWS_STORE_TESTS ?= home:: copies:: blobs:: log::a_ damage::a_write_that_meets damage::the_loss_of \
+	acknowledged::an_open_log acknowledged::the_intact keys::sealing_spares
+.PHONY: windows-programs test-windows under-wine
+test-windows: windows-programs program
+	$(MAKE) under-wine
+
+windows-programs: editor
+	packaging/windows/build $(WINDOWS_PROFILE) target/windows
+	$(WINDOWS_TEST) --test platform --test store --no-run
+
+under-wine:
+	packaging/windows/with-wine sh -c 'failed=0; \
+		$(WINDOWS_TEST) --test platform || failed=1; \
+		$(WINDOWS_TEST) --test store -- --test-threads 2 $(WINDOWS_STORE_TESTS) || failed=1; \
+		npm --prefix web run test-windows && exit $$failed'
 
 # .config/nextest.toml sorts the Rust tests into groups. Every command selects the whole workspace, so
 # that each dependency is built once, with one set of features.
@@ -98,8 +132,10 @@ target/python: .ci/requirements.txt
 	$@/bin/pip install --quiet --requirement $< || { rm -r $@; exit 1; }
 	touch $@
 
+# `--all-targets` leaves out the suites that are marked `test = false`, and `--test '*'` does not.
 lint-rust: editor
 	cargo clippy --workspace --all-targets --locked --keep-going -- -D warnings
+	cargo clippy --workspace --test '*' --locked --keep-going -- -D warnings
 
 lint-docs: editor
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked --keep-going
@@ -122,9 +158,9 @@ known-bug-overload: build
 	testing/stories/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1
 
 # The tests and stories that depend on a race, time or memory. Each part needs eight quiet cores.
-.PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories alone-timed
+.PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories alone-timed alone-web
 ALONE = --release --locked -p tideline-cli -p tideline-lab -p tideline-audit
-test-alone: alone-protocol alone-hub alone-storms alone-stories alone-timed
+test-alone: alone-protocol alone-hub alone-storms alone-stories alone-timed alone-web
 
 # This makes all that `make build` does, too.
 alone-programs: editor nextest
@@ -144,6 +180,9 @@ alone-timed: long-programs
 # Its tests share one drill, so they must run in one process.
 alone-storms: alone-programs
 	cargo test $(ALONE) --test audit -- --test-threads 1
+
+alone-web: long-programs
+	npm --prefix web run test-alone
 
 alone-stories: alone-programs
 	testing/stories/run --alone
@@ -309,11 +348,13 @@ pictures: editor
 # A run takes about a minute, and several cores.
 AUDIT_SEEDS ?= $(shell seq 1 24)
 AUDIT_HUB_SEEDS ?= $(shell seq 25 36)
+AUDIT_THEFT_SEEDS ?= $(shell seq 37 42)
 AUDIT_JOBS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 .PHONY: audit
 audit: build
 	cargo build --release --locked -p tideline-audit
-	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS) $(addprefix --with-hub=,$(AUDIT_HUB_SEEDS))
+	target/release/tideline-audit run --jobs $(AUDIT_JOBS) $(AUDIT_SEEDS) $(addprefix --with-hub=,$(AUDIT_HUB_SEEDS)) \
+		$(addprefix --with-theft=,$(AUDIT_THEFT_SEEDS))
 
 # Every benchmark behind docs/PERFORMANCE.md, one at a time, which takes several hours.
 PROSE ?= /usr/share/common-licenses/GPL-3

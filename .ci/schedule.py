@@ -35,6 +35,8 @@ def check(run: Run) -> None:
             ),
         ],
         [Part("lint", "CARGO_TARGET_DIR=target/lint nice -n 8 make -k lint test-ci", 1500)],
+        # This takes what the others leave idle while each waits for one large crate.
+        [Part("for-windows", "nice -n 12 make windows-programs", 1500)],
     )
 
     # Real peers, with no compiler or simulator running. Half of the processors go to the tests that mostly
@@ -48,6 +50,7 @@ def check(run: Run) -> None:
                 ],
                 [Part("browser", "make test-long-web", 1200, (1, 2))],
                 [Part("stories", "make stories", 1200, (1, 2))],
+                [Part("wine", "make under-wine", 1200, (1, 2))],
             ),
             # The year of imports takes half an hour by itself, so only a plain `make test-attacks` plays it.
             Part("attacks", "make test-attacks ATTACK_OPTIONS='-- --skip for_a_year'", 900, (1, 2)),
@@ -55,6 +58,7 @@ def check(run: Run) -> None:
         [
             Part("hub", "make alone-hub", 1000, (3, 3)),
             Part("lone-stories", "make alone-stories", 600, (3, 3)),
+            Part("lone-browser", "make alone-web", 600, (3, 3)),
             Part("scripts", "make -k demo scripts-small", 600, (3, 3)),
         ],
         [

@@ -255,3 +255,27 @@ those four trials missed the ten seconds**, with a dozen peers to a core. It has
 7. **Edits counted beside a concurrent revocation of their author.** An admin had only word of that revocation, and let its subject back in by a grant that
    [waives](../docs/RULE.md) it. The revocation then arrived and stands, and the edits under the new grant count (43 with seed 217, and 17 with seed 421), although it neither precedes nor follows them. That was the rule's
    version 3, and every peer agreed with the model. But the brief's sentence has no exception, so [version 4](../docs/RULE.md#waivers) excludes those edits. The check is unchanged.
+
+## Storms that reach each promise
+
+`make audit` passes if its storms together test every promise. But of the 24 without a hub, only three tested all that they could. Half had no notice to show, and nearly as many no finally removed admin who struck back.
+
+| Option | Outcome |
+|---|---|
+| Follow such a storm with a drill | Twice the time, and the storm itself still has no secret to keep |
+| Remove the outcast before the faults | No storm would then remove her amid them |
+| **A ninth peer, who leaves before the faults** | Chosen. Scripted steps change the trustees, and remove her behind an import on a thin line. She strikes back once that is final, and then asks for the text all through the storm. |
+
+It adds about 12 s. The mole does not call her, since he has the later text and could simply give it away. CI's small storms have no leaver.
+
+## The whole audit, at `d2e6c0ca`
+
+All 42 storms ran once, eight at a time on 16 cores, which is twice the usual crowding. **It does not pass: three storms broke a promise.** None showed a leak, a lost edit or two digests, and the members always agreed within 5.6 s. Together they tested every promise.
+
+| Seed | Broke | What was found |
+|---|---|---|
+| 13 | *exhibits* | Probably the check's fault. The only holder had the file, but had come back from an old disk, and awaited a second member when only the clerk, who is never online, remained. Such a home sends no exhibit. The storm should have its user say that the one whom it has heard is still a member. That was not built. |
+| 32 | *mailbox* | Probably the product's. Two members who had lost their records doubted that the clerk still used the hub, and so did not call their work left, though it arrived. Why no answer ended that doubt was not traced. |
+| 34 | *mailbox* | The same message. It was not traced. |
+
+Seeds 24, 25, 27, 30 and 34 each left some promise untested.

@@ -30,3 +30,8 @@ An open dossier took 119 MB of memory and 69 MB of disk. A keystroke during a ca
 
 It already met the targets for an ordinary catch-up. What it showed was where to look: the office link took a round trip more
 than [the floor](timing-a-catch-up.md), and a peer that had just started spent most of its time loading.
+
+## Beside 0.4.0
+
+`scripts/beside-first-version` has the two take turns. With `91f36a78`, on two cores of a machine whose load was 60 to 120, the medians were 0.86 of the baseline's on the office link, 0.72 at the hotel, and 0.53 and 0.61 when just started.
+**On loopback 0.4.0 took twice as long**, 76 ms against 36, in one run of 20 trials each. That was not profiled. It sends 69 kB where the baseline sent 152, which a loopback does not reward.

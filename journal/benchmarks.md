@@ -15,9 +15,8 @@ any of the work, so that they could not be shaped to it. [PERFORMANCE.md](../doc
 | Cold | A new process, a new router, and the home dropped from the file cache | A snapshot that is read by the page would otherwise look better than it is. The colleagues' dossiers are open, as they have just been written in. |
 | Sizes | The fleet's powers of rank, each times a random 0.6 to 1.4, from a fresh seed | Nothing can be tuned to one shape. The 300,000 keystrokes are in all dossiers together, and about a quarter are in the one on screen. |
 | Reuse | Histories and snapshots are made once. A town then plays ten absences in turn, each with a fresh backlog. | Restoring the laptop's home for each trial would be cheaper, but a peer notices a restore, and its colleagues would remember a later state. That would punish exactly the designs that send less to someone met before. |
-
-The first version polled the list of dossiers every 10 ms from the start, on the laptop's two cores. It now waits until the text has been read, so "all 24" is never earlier than "on screen".
-Today the two differ by one request, which means that the dossier on screen is the last.
+| The absence | Each evening the laptop is online, loses its line, and takes 300 edits through the API. It is then stopped, or frozen as by a lid. | Work that was imported under her key would look like another home's. |
+| Watching | The list of dossiers, every 20 ms from the start | The list used to wait for each dossier's thread, and to interrupt its packs. It now gives what each has last published, with a count of members, which shows when a removal is enforced. |
 
 We guessed that 100 trials would fit in ten minutes. With the set-up, two towns at once gave 28 where colleagues are dialled, and 4 through a hub. We did not time the parts of the set-up.
 A p99 needs about half an hour on ten cores for the first, and much longer for the second. A debug build with only 100,000 edits in the largest dossier already took 6 s through a hub, against 0.6 s dialled, so size is not the only cause there.

@@ -37,4 +37,8 @@ These were listed as missing or stale, with no attempt at them. This was the att
 | The only admin owes her role to a contest that was lost | She counts as none, so trustees who are members are offered an appointment. A removed trustee is not: her copy always lags, and she would be told so wrongly |
 | A second change of trustees | The test finds no missing or stale card among rival proposals that everyone has heard of. Of two removals that need different charters the second still waits for the first, and its card now says so |
 
-**Not generated:** restored homes, bars, moves and dead hubs. They need a disk or a network, and have tests of their own. An admin who has simply lost her laptop cannot be told from one whose lid is closed.
+A second generator puts backups back after a removal or mere word of it, replaces keys across removals, has admins say that they have lost one, and moves the work.
+Twenty times the usual seeds of both found two faults, of which neither needs a mishap. In 8 states of 2,400 a senior trustee was told to confirm a removal, and had no button, since her vote for a charter bound her. In two, a move was advised and votes proved enough.
+Both are open. To leave her out of the seniors was tried, and only moved the fault: she was then named as a voter, or nobody had a step and nobody was told to move.
+
+**Not generated:** a restored home's wait, and dead hubs. They have no card, need a disk or a network, and have tests of their own. An admin who has simply lost her laptop cannot be told from one whose lid is closed.

@@ -154,6 +154,5 @@ begins one in a large dossier. Beyond 64 sides, or 64 deletions of one character
 - A collision covers the halves of a sentence only up to 32 sentences away, or two if a side has less than a third of its letters. Beyond that a wording, which is shown whole, is only the nearer part.
 - On text that several people have shredded, a choice [very rarely](bugs/choice_repeats_words_or_settles_nothing.md) leaves the list no shorter.
 - A row of a table is one sentence, so changes to different cells of it are marked.
-- An edit at the very end of a sentence counts as seeing the next. If its author never recorded a sentence that lay between, and that one is deleted or excluded, it can hide a mark.
 - If a page's waiting edit deleted what a colleague has deleted meanwhile, the sentence is marked, but its own wording keeps that text.
 - An editor can lie about what they saw, as they can simply choose. A removed editor who deletes one long text on thousands of forks can slow it until those are set aside.

@@ -30,15 +30,15 @@ Release builds of both also took three turns on a machine of 32 cores, with thes
 
 ## Earlier results
 
-The raw results of [`2ba3e0e`](../docs/performance/2ba3e0e.jsonl), of [`ddd628a`](../docs/performance/catch-up.jsonl) with [their plot](../docs/performance/catch-up.svg), and of getting online
-[before](../docs/performance/get-online.jsonl) and [just after](../docs/performance/get-online-mailbox.jsonl) mailboxes came, are kept as a record.
+The raw results of [`2ba3e0e`](figures/performance/2ba3e0e.jsonl), of [`ddd628a`](figures/performance/catch-up.jsonl) with [their plot](figures/performance/catch-up.svg), and of getting online
+[before](figures/performance/get-online.jsonl) and [just after](figures/performance/get-online-mailbox.jsonl) mailboxes came, are kept as a record.
 
 ## Before and after the tree
 
-These are [200 peers on four cores](../docs/SCALE.md#four-cores), one run each. The old design never recovered, so its last rows are of a collapse and not of rest.
+These are [200 peers on four cores](earlier-scale.md#four-cores), one run each. The old design never recovered, so its last rows are of a collapse and not of rest.
 Earlier builds of the tree, which shared their cores with the driver, gave 6 to 12 s for the first row at the lower rate.
 
-| | `--rate 200`: before | [now](../docs/scale/four-cores-200.jsonl) | Target | `--rate 600`: before | [now](../docs/scale/four-cores-600.jsonl) | Target |
+| | `--rate 200`: before | [now](figures/scale/four-cores-200.jsonl) | Target | `--rate 600`: before | [now](figures/scale/four-cores-600.jsonl) | Target |
 |---|---|---|---|---|---|---|
 | Peak: an edit reaches all, p99, from when it was due | 88 s | **5.0 s** | 1.5 | 171 s | **18.1 s** | 5 |
 | The same, from when it was saved | 87 s | 4.7 s | | 169 s | 17.5 s | |
@@ -50,7 +50,7 @@ Earlier builds of the tree, which shared their cores with the driver, gave 6 to 
 | A peer while nobody types: of a core; packets a second | 2.0%; 55 | **0.5%**; 9 | 0.2% | 2.0%; 74 | **0.7%**; 12 | 0.2% |
 | Dossiers with one digest at the end | 1 of 16 | all | all | 1 of 16 | all | all |
 
-These are [300 peers on eight](../docs/SCALE.md#three-hundred-at-once). The second column is of an easier test, which has been withdrawn: the emulated network ran at a higher priority than the peers.
+These are [300 peers on eight](earlier-scale.md#three-hundred-at-once). The second column is of an easier test, which has been withdrawn: the emulated network ran at a higher priority than the peers.
 Three more runs of the duel then took 4.2 to 7.5 s.
 
 | After | Before | With a favoured emulator | Received by each | Target |

@@ -56,9 +56,7 @@ A keystroke overtakes the file inside the peer, but not in the router, whose que
 
 ## What is missing
 
-- **Hubs hold no exhibits**, so two laptops that are never online together cannot pass one. The blob would suit a hub, but a hub knows no
-  roster, and a removed member knows the hash and key of every older file. Someone would have to tell the hub whom to refuse while the
-  file's poster sleeps. An always-on reader with `exhibits --keep-all true` does the job meanwhile.
+- Hubs held no exhibits at first. [They now do](exhibits-at-hubs.md).
 - Bundles and `export` carry no files.
 - Who holds a file is only what they say. One who lies can make a colleague think it safe to free the last real copy.
 - A holder who sends just over 40 kB a second was not replaced by a quicker one. [That is fixed](bugs/slow_holder_is_never_replaced.md).

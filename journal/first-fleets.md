@@ -4,7 +4,7 @@ The whole cooperative has been run once: **40,000 real peers and 3,000 dossiers*
 operations, on 100 machines at three sites. Through attacks, power cuts, a split and 318 duels it **kept every promise but the
 ten seconds**, which it [missed in four phases](#the-ten-seconds): on waking, at the peak, in the outage and in the rush.
 None of 103,399 acknowledged edits was lost, and every dossier ended with one digest. That was before quotas, the access roster, hubs
-and [the tree](spreading.md), and it has not been repeated. Today's design has been run only [on four cores](../docs/SCALE.md#four-cores), and [as 300 peers on eight](../docs/SCALE.md#three-hundred-at-once).
+and [the tree](spreading.md), and it has not been repeated. Today's design has been run only [on four cores](earlier-scale.md#four-cores), and [as 300 peers on eight](earlier-scale.md#three-hundred-at-once).
 
 It **missed most targets of speed**, at the peak by far: an edit took 27 s at p99 to reach everyone, against 1 s. The
 run was planned for 2,048 cores, only 800 could be had, and at the peak they were full. A fifth of the cooperative, with
@@ -14,7 +14,7 @@ from a run of the busiest dossier alone at its full traffic.
 
 ## What was run before the tree
 
-Except on the one machine, there were three sites, 80, 80 and 120 ms apart. Each run's full report is in [scale/](../docs/scale).
+Except on the one machine, there were three sites, 80, 80 and 120 ms apart. Each run's full report is in [scale/](figures/scale).
 A *promise* here is: every replica accounted for; no peer died or refused its user; no acknowledged edit lost or wrongly
 hidden; one digest for each dossier; and exactly the removed, and one side of each duel, out. Time is not among them. The report now
 also requires that it is the rule's loser of each duel who is out, and that excluded edits are hidden. **These runs were not held to
@@ -22,13 +22,13 @@ those two.**
 
 | Peers | Machines × cores | Replicas | Operations in them | Real faults | Promises | Peak: an edit reaches all, p99 |
 |---|---|---|---|---|---|---|
-| [400](../docs/scale/400-one-machine.jsonl) | 1, shared | 659 | 30 million | | kept | 0.17 s |
-| [340](../docs/scale/busy-six-partners.jsonl), with the busiest dossier's traffic | 9 × 8 | 327 | 596 million | | kept | 0.87 s |
-| [1,400](../docs/scale/1400-six-partners.jsonl) | 9 × 8 | 3,162 | 881 million | | kept | 0.72 s |
-| [1,400](../docs/scale/1400-faults.jsonl), four partners | 9 × 8 | 3,157 | 885 million | power, split | kept | 0.54 s |
-| [1,400](../docs/scale/1400-small-packets.jsonl), 1,500-byte packets | 20 × 4 | 3,157 | 885 million | power, split | kept | 0.82 s |
-| [7,800](../docs/scale/7800.jsonl) | 100 × 4 | 14,519 | 4.1 billion | power, split | kept | 1.10 s |
-| [**40,000**](../docs/scale/40000.jsonl) | 100 × 8 | 73,632 | 21.5 billion | power, split | kept | 26.9 s |
+| [400](figures/scale/400-one-machine.jsonl) | 1, shared | 659 | 30 million | | kept | 0.17 s |
+| [340](figures/scale/busy-six-partners.jsonl), with the busiest dossier's traffic | 9 × 8 | 327 | 596 million | | kept | 0.87 s |
+| [1,400](figures/scale/1400-six-partners.jsonl) | 9 × 8 | 3,162 | 881 million | | kept | 0.72 s |
+| [1,400](figures/scale/1400-faults.jsonl), four partners | 9 × 8 | 3,157 | 885 million | power, split | kept | 0.54 s |
+| [1,400](figures/scale/1400-small-packets.jsonl), 1,500-byte packets | 20 × 4 | 3,157 | 885 million | power, split | kept | 0.82 s |
+| [7,800](figures/scale/7800.jsonl) | 100 × 4 | 14,519 | 4.1 billion | power, split | kept | 1.10 s |
+| [**40,000**](figures/scale/40000.jsonl) | 100 × 8 | 73,632 | 21.5 billion | power, split | kept | 26.9 s |
 
 The code changed between runs, and [the journal](fleet.md) says how. Its two runs with four partners are in
 the same folder. A real power cut drops what was not synced to the disk; without one, the peers are only killed. At
@@ -66,7 +66,7 @@ last caught up after 19 s, or 9 s in the smaller fleet.
 ### The ten seconds
 
 Connected peers are promised to agree within ten seconds. These are the seconds that the fleet of 40,000 took, from
-[its report](../docs/scale/40000.jsonl). The rush is at the brief's ordinary traffic, and there **the median edit took 10 s** to reach everyone.
+[its report](figures/scale/40000.jsonl). The rush is at the brief's ordinary traffic, and there **the median edit took 10 s** to reach everyone.
 
 | Phase | A laptop catches up: median, p99, worst | An edit reaches all who are online: median, p99, worst |
 |---|---|---|
@@ -81,9 +81,9 @@ An edit made during the split took up to 24 s, but it could not cross until the 
 
 ### 40,000
 
-![Delays through the morning, with 40,000 peers](../docs/scale/40000/delays.svg)
-![Processors and memory, with 40,000 peers](../docs/scale/40000/load.svg)
-![Edits saved and shown, with 40,000 peers](../docs/scale/40000/traffic.svg)
+![Delays through the morning, with 40,000 peers](figures/scale/40000/delays.svg)
+![Processors and memory, with 40,000 peers](figures/scale/40000/load.svg)
+![Edits saved and shown, with 40,000 peers](figures/scale/40000/traffic.svg)
 
 In the morning, one collaborator had an edit in 0.16 s at the median and 0.70 s at p99. Of 471,000 arrivals 1,398 took
 over a second, and five in six of those were of its first two seconds, when all the adversaries begin at once.
@@ -94,8 +94,8 @@ timeouts and budgets also held those peers back was not found out. The fleet rec
 
 ### 7,800
 
-![Delays through the morning, with 7,800 peers](../docs/scale/7800/delays.svg)
-![Processors and memory, with 7,800 peers](../docs/scale/7800/load.svg)
+![Delays through the morning, with 7,800 peers](figures/scale/7800/delays.svg)
+![Processors and memory, with 7,800 peers](figures/scale/7800/load.svg)
 
 The miss at the peak comes from [three machines that were over 90% busy in the
 bursts](fleet.md#the-slowest-machine-is-the-result). One collaborator had an edit in 0.21 s at the median, and

@@ -21,6 +21,6 @@ And the editor gave a restored trustee no way on, so the very trustee whom he wa
 | Go online for the round when no peer is running | Commands are promised to work offline then. The preview says that nobody was heard. |
 | Have the own operation start the listening too | Two laptops with one key would stop each other at every edit |
 
-**What is left** is [a limit](../docs/THREAT_MODEL.md#limits): the forgotten vote is only on a silent laptop or hub.
+**What is left** is [a limit](../docs/LIMITS.md): the forgotten vote is only on a silent laptop or hub.
 
 **Tests.** `restored::a_trustee_who_is_sent_work_of_his_own…`, `restored::the_preview_of_a_vote_names…`, `restored::a_vote_begins_with_a_round_of_the_trustees`, the story `access/trustee_votes_while_a_change_of_permissions_is_awaited` and `web/tests/restored.test.ts`.

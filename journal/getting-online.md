@@ -1,7 +1,7 @@
 # Getting online
 
 A catch-up took 0.2 s, and two laptops at two homes could not connect at all. Every test had let each peer dial every other, so none
-could show that. This page is about the network that can, and what it found. [Performance](../docs/PERFORMANCE.md#getting-online) has
+could show that. This page is about the network that can, and what it found. [Performance](earlier-performance.md#getting-online) has
 the final figures.
 
 ## The test network

@@ -73,7 +73,7 @@ A laptop had the same weakness: its lobby counted all who came through a hub as 
 Between two real peers, the hub passes 4.3 packets for each edit while they are relayed. The brief's peak, with 10,000 laptops online and every pair
 relayed, is then about 40,000 packets a second. `tideline-lab bench hub` raises such a load on a hub confined to two cores until its p99 passes 100 ms.
 
-It carries that peak on about 1.4 cores, and not much more: [Performance](../docs/PERFORMANCE.md#one-hub) has the figures. Passing packets on ourselves changed
+It carries that peak on about 1.4 cores, and not much more: [Performance](earlier-performance.md#one-hub) has the figures. Passing packets on ourselves changed
 the cost of one by less than the noise.
 
 The benchmark's first version lost 4% of its packets at the lowest

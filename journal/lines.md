@@ -16,7 +16,7 @@ A model of Fugue compared three against an oracle of intent, on 111,009 pairs of
 | Styles on characters, and every writer takes the newline after | 6,595 | 19,178 |
 | A head for life, records, and lines that sort last | 96 | 495 |
 
-The second only mirrors the bugs: Fugue puts typing straight after its left neighbour, so only the newline before stays with a line's words. We built the third, as [the format](../docs/FORMAT.md#lines) has it.
+The second only mirrors the bugs: Fugue puts typing straight after its left neighbour, so only the newline before stays with a line's words. We built the third, as [the format](../docs/MERGING.md#lines) has it.
 
 ## On the engine
 
@@ -78,9 +78,9 @@ That count was wrong. Run again with `SEEDS=600`, the triples with an exclusion 
 | 1 | Ann adds a clause, and then a sentence to the one above, while Ben adds a clause there too. Her sentence hung from her new head, so it followed his line and joined it. | **Right.** It hangs beside her line, and so before both. That replaced the mark for the same story with a blank line. |
 | 7 | A line is joined to one that a colleague drops. An edit by someone who had seen only the dropping was taken to settle the mark. | Marked until someone has seen the join too |
 | 3 | Two people split a line alike while a third joins it upwards | As all three typed it. The oracle moves the blank line that the splits leave, so the long run still reports these. |
-| 4 | A new line keeps the style that its author saw | Open, with a test |
-| 1 | The same, beside a joined line that is then dropped | Open |
-| 3 | A blank line is added below the first, and the first is dropped by two people, or by one while another types in it. The blank line is lost. | Open, with a test. It is the first line's shared newline again. |
+| 4 | A new line keeps the style that its author saw | The one with a test is [marked](last-missed-marks.md) |
+| 1 | The same, beside a joined line that is then dropped | Not played again |
+| 3 | A blank line is added below the first, and the first is dropped by two people, or by one while another types in it. The blank line is lost. | Marked where two drop it; the other was not played again. It is the first line's shared newline again. |
 
 ## Not cured
 

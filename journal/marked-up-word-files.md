@@ -7,10 +7,31 @@ An import accepted every tracked change and dropped every comment, with a passin
 | Strike out and underline, as a redline | `cat`, Search and a plain export read "400975" |
 | Refuse the file until it is clean | The comments are lost all the same |
 | Keep the file as an exhibit | The text still misleads |
-| **Keep the old wording, and make each change a comment** | Chosen. The dialog lists the changes, and can accept them all instead. Each still gets its comment. |
+| Keep the old wording, and make each change a comment | Done until there were suggestions. Each change had to be retyped. |
+| **Keep the old wording, and make each change a [suggestion](suggestions.md)** | Chosen |
 
 The reader already wrote a file with its changes accepted. To reject them, the tree is rewritten first: insertions and deletions swap names, and properties are put back. So there is one reader, and not two.
-A comment is signed by the importer, since nobody else's key is at hand, and names its author in its text. Hidden words are not quoted in it.
+Changes and comments are signed by the importer, since nobody else's key is at hand. The file's name for their author is a field of its own, so that it can be shown as a claim.
+
+## A file that comes back
+
+| To find where its changes belong | Result |
+|---|---|
+| Compare it with the document as it is now | What colleagues have done since would read as the other side undoing it |
+| A bookmark or an id on each paragraph | Lost by cut and paste, and says nothing of the words |
+| **The document's id and version, in the file's custom properties** | Chosen. The changes are placed on that version's characters, and follow them like any suggestion. |
+
+With the version known, whatever else differs was changed with tracking off. That is the oldest trick in a negotiation, so it becomes a suggestion that says so. An export and an import do not give back quite what they took,
+so the file is compared with a copy of that version which has been through both. The peer drops changes and remarks that it has had before, answered or not, so a file may be brought in twice.
+
+Forty random documents with random changes were put through two other programs:
+
+| Program | Result |
+|---|---|
+| pandoc, accepting all and rejecting all | The expected words in 78 of 80. In two, it reordered a paragraph whose split it had rejected. |
+| LibreOffice, opening and saving | The version, every word and every thread came back in all 40. In 15, it also changed a style or a blank line, which came in as a suggestion. |
+
+Word itself was not at hand.
 
 ## Comments and footnotes in LibreOffice 7.4
 

@@ -5,7 +5,7 @@ and Ben changed a figure, there were two marks, and choosing his wording at both
 another clause, and a line of under eight letters was never followed.
 
 **The decision.** An author whose paste is exactly whole lines that they cut signs one note of those lines, read from their own log, so the editor, `edit` and imports need say nothing. The source is read as if
-uncut, its changes are merged into the copy word by word, and one choice applies them and clears the old place. [The format](../docs/FORMAT.md#collisions) has the rules.
+uncut, its changes are merged into the copy word by word, and one choice applies them and clears the old place. [The format](../docs/MERGING.md#collisions) has the rules.
 
 ## Options
 

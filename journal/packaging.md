@@ -54,3 +54,8 @@ stops if there is no `npm`.
 ## Not run
 
 The release workflow passes `actionlint`, and has never been run. Nor has any build for Arm or macOS. The launcher is tested with a stand-in for `xdg-open`, and on no real desktop.
+
+## A return between two kinds of installation
+
+At 0.4.0, one peer came from the Debian package and another from `cargo install --locked --git file://… tideline-cli`, outside the checkout. The second was away while a member was removed, held that member's later edit, and had work of its own.
+Three seconds after it started, both had one digest, without that edit, and it served the editor. This was played once, by hand.

@@ -28,7 +28,7 @@ arrives half a round trip later than it did. So does a dossier of more than abou
 On the simulator's clock, a colleague's work now arrives with the first flight. Real peers ran only in a test build, on 32 cores with a load over 100.
 With a small difference from a colleague, the best trials took 192 ms on the office link and 337 on the hotel's, where two and a half round trips alone are 200 and 375. So the
 preview does come in time. With the standard difference the office link took 236 to 670 ms from either source, which says more of the machine than of us.
-[PERFORMANCE.md](../docs/PERFORMANCE.md#once-connected) has the figures from quiet machines, and [bytes](bytes.md) what is on the wire.
+[An earlier page](earlier-performance.md#once-connected) has the figures from quiet machines, and [bytes](bytes.md) what is on the wire.
 
 ## Wrong guesses
 

@@ -127,7 +127,7 @@ A second engineer, who did not write it, checked commit `ac115a8a`. None of it l
 | Retries are reported | Sound, but they are only reported: no number of them fails a check. That run had one, at a full disk. |
 | No addresses are handed out after a restart | Stricter. They still are after a disk is wiped, restored or damaged, and a `sync` step still dials by address. |
 | The simulator loads snapshots | It does, and draws no new random number for it. Of 2,059 restarts in seeds 0 to 499, 257 loaded one, and 139 more had one that was not used. That is one restart in eight, or one in six of those with any blocks. Each is compared with a load that has none. |
-| The siege's clock | Stricter: it now stops when the digests are seen to match. Earlier figures, such as [the 5.5 and 6.3 s](../docs/PERFORMANCE.md), may be only what it now calls `applied_after_removal_ms`. By reading only. |
+| The siege's clock | Stricter: it now stops when the digests are seen to match. Earlier figures, such as [the 5.5 and 6.3 s](earlier-performance.md#in-a-newsroom), may be only what it now calls `applied_after_removal_ms`. By reading only. |
 | `--as-equals` | It does what it says, but it is off by default and no test uses it. So the benchmark still favours the hubs unless it is given. By reading only. |
 
 ## 9be8d30a, after the last fixes
@@ -420,7 +420,7 @@ A checker who wrote none of the code ran all 16 profiles on optimized programs, 
 **Of 102 runs, 99 kept every promise, among them all four of `large`, and three breached *intact*.** The members agreed within 1.2 s. The time limit stopped the report of `exhibits` 204906, so its verdict was read from the file that its judge wrote 35 s later.
 
 The breaches are `paperwork` 204901, 204903 and 204907. In each, someone who had been removed wrote a bundle, and `verify --file` called it sound but no whole backup.
-That refusal is [documented](../docs/OPERATING.md#backups), and is newer than the check, which expects every `verify` to pass. Nothing else was breached in them. The check was not changed, and the verdicts stand.
+That refusal is [documented](../docs/guide/backups.md#after-a-restore), and is newer than the check, which expects every `verify` to pass. Nothing else was breached in them. The check was not changed, and the verdicts stand.
 
 ## What CI leaves out, at ffdee29e
 
@@ -468,3 +468,126 @@ Texts, permissions and every other view agreed. It showed in both surveys, in el
 There was no time to play the unchanged check by itself. Its stories are the same, and its judge gave the same verdicts on the 13 records that it could judge. `vouch` now passes, so `join --still-a-member` is fixed.
 
 A build ran beside it at idle priority. The cause of the breach is that `former_quotes` orders edits by their arrival. It is open, with a story. Only a line of the editor's routing changed after this check.
+
+## `make audit`, before and after the spares of removals
+
+Both runs used optimized programs without link-time optimization, two or three storms at a time on four cores of a busy machine. Neither has passed whole.
+
+| Program | Seeds | Result |
+|---|---|---|
+| `f5c52a4c` | 1 to 20 and 22. It was stopped once it had failed. | **Seed 20 broke *convergence* and *exhibits*.** An admin lost her log 0.6 s after a removal, which stayed a notice. |
+| With [spares](last-of-trust.md#the-only-copy-of-a-removal) | 1 to 30, and 32; the last with hubs were still running | **Seed 20 broke *exhibits*.** The others broke nothing, and between them tested every promise. The members agreed within 6.8 s. |
+
+In the second, a founder whose disk had been put back removed a junior who was removing him, and lost his log a second later. His side of the duel stayed a notice, so members rightly served him, and the check called him removed.
+By reading, his spare could not be applied because a copy that is still listening left its unsent typing out of it. That is fixed, with a test, and the audit has not been run since.
+The check excuses someone who is served on the notice of a lost grant or contest, and not of a lost removal that wins a duel. It was not changed.
+
+## At 44cbb528, with the standing link to hubs and the backup that runs by itself
+
+A checker who wrote none of the code listed what is newly promised, and added two profiles to [the patch](promise-checks-0.4.0.patch). The 22 others and their checks are unchanged. The patch's `all FOLDER` plays all 24.
+
+| Promise | Where | Profile and check |
+|---|---|---|
+| While one of two hubs is dead, frozen or wiped, laptops use the other, and a wiped one is filled again | OPERATING, MAILBOX | `relief`, *relieved*, new |
+| In company, edits reach a hub within their author's patience or soon after a pause, and her removals at once | MAILBOX | The same. It allows 15 s for a patience of 10, 10 s after a pause, and 3 s for a removal. |
+| Whoever returns to the hubs alone has the work and the removal within 10 s, and gives the removed nothing | The brief | The same, and *secrecy* |
+| A pushed alarm is heard on the link | MAILBOX | `push` |
+| A backup runs unasked, shows no text, and brings back the key, the history and the exhibits | BACKUP | `stick`, *own-backup*, new |
+| A kill, a full or absent stick and a full or rolled-back home take nothing from it, and a restoring that is killed goes on | BACKUP | The same |
+| A snapshot that is read from disk shows what a replay does | FORMAT | `large`, *views* |
+| A removal binds ahead of its past | PROTOCOL | `waiver`, `stranded` and `spoilt`, in part |
+| One sync for a colleague's pack loses nothing | FORMAT | *saved*, for kills only. **No profile cuts the power.** |
+
+Not checked either: a crowd of over ten, a colleague's posting of someone else's removal, the hub's pool, the shelf for newcomers, damaged snapshots or backups, and Windows.
+The judge was told seven new lies, and caught them all. Both new profiles kept every promise in their one trial, seed 501, on a debug build.
+
+The runs used optimized programs without link-time optimization, five at a time on 16 cores beside CI, at a load of about 80 on 32. No seed was run twice.
+
+| Seeds | Profiles | Result |
+|---|---|---|
+| 520101 | All 24 | **23 kept every promise, `large` among them, and `push` breached *pushed*.** The members agreed within 2.5 s. |
+| 520102 to 520104 | `relief`, `mailbox`, `stick` | All nine kept every promise. |
+
+The breach is a bug, and no effect of load. A reader who reached only the hub heard of a removal 3.5 s after it was left there, where two are allowed. Nothing was lost or leaked.
+She had learned of another 2.3 s before, so `pace.rs` took the alarm for explained, and waited up to a second for each member.
+
+She would not have waited had she known that she was alone. But for 22 s she listed two partners from whom nothing came, though a connection should end after 5.5 s, and those counted as company.
+The likely cause, which was not tested, is that their handshakes took three seconds, and QUIC waits at least three probe timeouts.
+
+## At 9d64a5fc, with power cuts, suggestions, lockers, search and several computers
+
+A checker who wrote none of the code added seven profiles and seven checks to [the patch](promise-checks-0.4.0.patch), whose `all FOLDER` now plays 31. **In the new ones four kills in five cut the power.** Each disk is an ext4 on
+a loop device, which is shut down without flushing and mounted again. An unsynced file must be gone after each cut. That shares nothing with the project's own shim, and is kinder than it about a folder that nobody syncs.
+
+| Promise | Where | Profile and check |
+|---|---|---|
+| Of edits that are sent at once, by scripts and the editor, each that is confirmed survives, also when every laptop and the hub fail together | The brief | `blackout`, *grouped* |
+| The older promises hold under power cuts | | `brownout` and `nightshift`, which are `storm` and `mailbox` |
+| A suggestion is in no text or search until it is accepted, and then once, though accepted apart or by a peer that dies. An excluded author's goes, unless it was accepted. | GUIDE | `redline`, *suggested* |
+| After a crash, a search finds what the documents, comments and held exhibits say, and no excluded work | GUIDE | `frontpage`, *searched* |
+| So does `news` tell what is unread, who is named and how many suggestions wait | GUIDE | The same and `redline`, *news* |
+| A folder goes in once. What is called left can be fetched though its author and the hub lose power at that word. No wrong byte is written, and the removed get none. | LOCKERS, CLI | `locker`, *lockers* |
+| `join --all` and `device link` bring the user's dossiers and no others, and finish after a power cut | PEOPLE | `devices`, *followed* |
+| A lost computer's key is out within ten seconds of a steward's return. Its thief gets nothing later, and the other computer loses nothing. | PEOPLE | The same, *struck* |
+
+Not checked: clerks and offices, `onboard`, offers, Word files, two hubs' lockers, a full locker, and a removed person who alters her program. One old check changed: *views* now takes an exhibit's new field `at_hub` for one laptop's own.
+The judge was told 23 new lies, and caught them all. The first trials found three faults of the check itself: it read the warnings of `cat` as text, cut a camp off from its only route, and forgot that a word can come and go between two readings.
+
+| Programs | Seed | Profiles | Result |
+|---|---|---|---|
+| A debug build of `dff470f7` | 602; 601 for `devices` | The seven new ones | **Six kept every promise, and `nightshift` breached *left-at-hub*.** |
+| The release build of `9d64a5fc` | 603 | Those, and `paperwork`, `exhibits`, `move` and `push` | All eleven kept every promise, through 112 power cuts in the new ones. The members agreed within 1.3 s. |
+
+They ran three or four at a time on twelve cores, at a load of 50 to 100 on 32. The audit's seed 25, with hubs, and its theft 37 broke nothing either.
+
+The breach is a bug, which is also in `dd7fceab`, and which the second seed did not meet. A laptop lost power soon after each of its visits, and the hub was then emptied. For ten seconds she would not call her work left, since she might have missed a change of hubs.
+The record of a mailbox is never synced, so her visit probably passed for a first one; deleting that record gives the same words. It errs on the safe side, and [is open](../docs/KNOWN_ISSUES.md#delays-and-stops), with a story.
+To sync only that a hub was in use would not do, since the doubt after 30 days needs the time of the last visit too.
+
+## `make audit`, in part, before and after the leaver
+
+These ran two at a time on three cores, at a load of 70 to 130 on 32. Only seed 2 was run twice on one program, with two recorders.
+
+| Programs | Seeds | Result |
+|---|---|---|
+| `91f36a78`, optimized without link-time optimization | 1 to 24, and 25 and 26 with hubs | **Seed 10 broke *synced*,** by [a bar that outlasted its reason](bugs/fallen_removal_bars_for_want_of_a_vote_that_is_here.md). Seed 18, which once leaked, kept *secrecy* and tested it. Only three tested all that they could. |
+| A debug build with [the muster](untrue-reports.md), and storms with [the leaver](audit.md#storms-that-reach-each-promise) | 2, 10, 18 and 21; 28 and 29 with hubs; the thefts 37 to 42 | None broke a promise, and the members agreed within 8.3 s. Seeds 2 and 29 left *exhibits* untested, so a file is now attached before she leaves, and seed 2 then tested it. The others tested all that they could. |
+
+The scheduler decides what comes of a seed, so neither 18 nor 10 need have met its fault again.
+
+## At d2e6c0ca, with clerks, the backup's list and word beside a reading
+
+A checker who wrote none of the code added four profiles and four checks to [the patch](promise-checks-0.4.0.patch), whose `all FOLDER` now plays 35. The new ones cut the power, amid the usual typing. No old check changed.
+The release build ran five to seven profiles at a time on eight cores, beside CI. **The 31 earlier profiles kept every promise** with seed 840217, through 88 power cuts, and the members agreed within 1.9 s.
+
+| Promise | Profile and check | Result |
+|---|---|---|
+| `offboard` is done only if the leaver is out on every steward's disk, names whom it awaits, and is done within 10 s of their return. Stewards and offices crash, or come back old, and offices empty. | `bureau`, *offboarded* | No report was done too soon. **Seed 840221 breached the last part.** |
+| `onboard` that is killed and run again lets in the team once, and no removed key | `intake`, *onboarded* | Kept with 840217. Only one of its nine kills fell between two dossiers. |
+| A restoring names what is missing, a power cut takes nothing from the stick, and rot is replaced | `gaps`, *named* | Every deleted file that mattered was named. **Seed 840217 breached the last part.** |
+| Whoever returns sends nothing to someone whose removal the hub holds, though she has never read the mailbox, or is starved | `gate`, *gated* | Kept with 840217 to 840220. Of the three runs that were logged, one return asked for word beside its reading, on a hundredth of a processor. |
+
+Neither breach loses or leaks anything. Each was repeated by hand, with a control.
+
+- **A restored steward who has a dossier to herself is awaited for ever,** if it lists no hub. That copy listens for colleagues who do not exist, so she never answers for her rolls, and no report is done.
+- **A file that a killed backup had finished is never read back or deleted.** Once it rots, each restoring reports a file as not restored, though everything came back.
+
+The judge was told 13 new lies, and caught them all. The programs of `91f36a78` fail *offboarded* with a report that is done too soon, and *named* with a silent loss. In `gate` a last laptop has no hub, and must serve the removed person.
+
+`bureau` was changed four times while it was written, and its check never. The last change made it harder, and found the breach. The other three stepped round waits that the guide does not mention:
+
+- A clerk's running peer calls an office silent for about five seconds after that has crashed and started. Her signature is not sent until she signs again.
+- A steward waits to hear a member who is online but has never joined, as [the rule](../docs/RULE.md#the-steward) says. She is alerted, and the leaver reads on meanwhile.
+- A restored steward waits for a second member, as [the limits](../docs/LIMITS.md) say, and removes nobody in that dossier until then.
+
+Not checked: cards and trustees as leavers, an office that is also a reader, offers, Word files, collision cards, the wait for a first copy, and a snapshot's surviving a power cut.
+
+## At 33974c25, after the last fixes
+
+All 35 profiles were played once on the release build, with seed 913377, fourteen at a time on 32 cores beside the simulator. **Thirty-two kept every promise.** No breach lost or leaked anything.
+
+| Profile and check | Breach |
+|---|---|
+| `bureau`, *offboarded* | A report was not done 10 s after a steward came back from an old disk. It reads like the first breach above, and was not traced. |
+| `gaps`, *named* | A restoring reported one file as not restored, and named nothing as missing. It reads like the second, and was not traced. |
+| `mailbox`, *left-at-hub* | **New, though not a new bug:** this seed gives it twice out of two with `91f36a78`, `d2e6c0ca` and this build alike. The hub had been emptied three times in four seconds. An admin left her work there, was killed, and on starting again would not call it left, since she might have missed a change of hubs. Later an editor withheld her work, apparently because the hub was emptied again as she was collecting a removal. |

@@ -27,7 +27,7 @@ A laptop decides from its disk and the bytes that it receives. In each row those
 | A sound hub holds no removal | The removal went to Cy on a stick, and never to the hub | **Sends** |
 | A laptop is switched off and on | Its whole disk is rolled back | **Sends** |
 
-The last three are [limits](../docs/THREAT_MODEL.md#limits). The safe answer to the first two is to hear every member, which in a dossier of 300 never ends, so no restored home would ever converge unaided.
+The last three are [limits](../docs/LIMITS.md). The safe answer to the first two is to hear every member, which in a dossier of 300 never ends, so no restored home would ever converge unaided.
 The safe answer to the last is to treat every start as a restoring, after which no two laptops converge without a third. Only a counter off the disk, as in a TPM, could tell those two apart.
 
 ## Options for a lone colleague

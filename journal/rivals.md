@@ -26,7 +26,7 @@ library types one character in the middle of the text. Tideline's is also signed
 
 ## Results
 
-These are the ranges of [six runs](../docs/performance/rivals.jsonl), over every way that a library has to catch up: three seeds, each twice. Times are processor time, both
+These are the ranges of [six runs](figures/performance/rivals.jsonl), over every way that a library has to catch up: three seeds, each twice. Times are processor time, both
 replicas' added up, with no network. Four such runs or benchmarks shared a virtual machine of eight cores. The difference is 20,000 operations, or 2,000 in the shortest history.
 
 | Catching up, ms | Tideline | yrs | Loro | Loro, just loaded | Automerge |
@@ -104,7 +104,7 @@ making the pack and 17 in deciding. We did not time the changes one by one.
 ## diamond-types
 
 It was added later, at about `beaf2473`. Version 1.0 gets the same linear history as the others, and is told the common version for nothing, since the crate has no protocol to find it.
-Its patches are compressed by the harness, untimed. It opens by replaying its log; a program that also kept the text could open sooner. The README has three runs of all five at 2 million.
+Its patches are compressed by the harness, untimed. It opens by replaying its log; a program that also kept the text could open sooner. [An earlier page](earlier-performance.md#beside-the-others) has three runs of all five at 2 million.
 
 | Tideline; diamond-types | Catching up, ms | Sent, kB | File to text, ms | Memory, MB | Disk, MB |
 |---|---|---|---|---|---|

@@ -71,7 +71,7 @@ What is left is pings. iroh allows no more than five seconds between them, and a
 
 A peer with no partner sweeps the roster with short dials. When 300 came online together, the first handshakes took longer than the sweep's pause, so all of them dialled everyone, and no dial
 lasted long enough to end. A duel had not spread in 30 s. Waits for dials now grow with the lateness of timers. The lab's emulated network was starved too, as one thread among thousands, and for a while
-ran at a higher priority. [Measured apart](audit.md#the-fourth-round), the longer waits alone do not pass. That made the test easier, so the priority was taken out again. [Scale](../docs/SCALE.md#three-hundred-at-once) has the results.
+ran at a higher priority. [Measured apart](audit.md#the-fourth-round), the longer waits alone do not pass. That made the test easier, so the priority was taken out again. [Scale](earlier-scale.md#three-hundred-at-once) has the results.
 
 ### The 1,500 revocations
 

@@ -47,7 +47,7 @@ The model has no first line: every line there has a head. Most of the engine's f
   deletion the tangle took over a mark and offered nothing for it. That is worse than before, so restored work keeps the cards of its sentences. It needs a record of which edit each restored one repeats.
 - **Deleting the guessing.** So `vetting`, `written_lines`, `other_lines`, `relocation` and `strays` are all still needed. The detection of dropped lines was sound, and was not replaced by claims.
 - **Naming every mark that a choice signed.** Some were for the collision in the next line, which the choice then settled unseen.
-- **Judging a witness only by changes within a sentence** marked sentences that nobody had changed. Asking it only where several people changed the inside cured that, but was taken out again while `GET /collisions` was over its cost in the fuzzer's corpus. An edit at a sentence's very end can still hide a mark.
+- **Judging a witness only by changes within a sentence** marked sentences that nobody had changed. Asking it only where several people changed the inside cured that, but was taken out again while `GET /collisions` was over its cost in the fuzzer's corpus. It was [cured at the author's end](last-missed-marks.md) instead.
 
 ## Cost
 
@@ -67,5 +67,4 @@ still gets none. Items of one list no longer share a mark. The editing traces we
 
 ## Still wrong
 
-Seeds 0 to 1,037 of `drafting.rs` pass, and 1,038 does not. A side is filled out only as far as the first disputed change in each colleague's log, so in a card of several clauses it can lack a later one
-that nobody disputed. `work_at_random` also has failing stories with imports, restored versions and restored work, each marked as a known bug.
+See [the next round](sound-wordings.md), which cured the stories that failed here, and says what is left.

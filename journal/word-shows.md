@@ -17,7 +17,7 @@ Public Word files kept their words and numbers, but made-up contracts did not ke
 
 1. **Store each item's pattern and numerals**, so that a., 4.2 and Article IV go on counting. That is what a user of Word expects. But a pattern belongs to a list, and
    lists are stored nowhere: each new item would have to copy it, and two people who change it apart would leave a list in two patterns. Every export, the clipboard and
-   each merge of lines would have to learn it. Not built.
+   each merge of lines would have to learn it. Built since [for 4.2 alone](clauses-and-pages.md).
 2. **Show a. as (a).** It counts, but "clause 2.a" in the text then names nothing. Refused.
 3. **Keep the label as text, set the paragraph in, and say that it no longer counts.** Chosen. It takes one value, `indent N`, which the second paragraph needs anyway.
 

@@ -2,7 +2,6 @@ import { defineConfig } from "vite";
 
 // A few files with fixed names, which crates/tideline-api embeds.
 export default defineConfig({
-  worker: { rollupOptions: { output: { entryFileNames: "[name].js" } } },
   build: {
     emptyOutDir: false,
     modulePreload: false,

@@ -46,6 +46,13 @@ That was played on real replicas, in `a_quorum_can_readmit_her_without_showing_h
 
 So one more signature by the founder defeats it, and the showing must remain for her. It also needs Ben to fork his own log if he has signed any permission operation since the text. And even where it works, she can read and then not vote on Ann. It was not built into the program.
 
+**A third attempt: have her hand her vote on.** A charter links no text, so she can vote unseen for one whose quorum does without her, and those trustees then carry the motion.
+That was played on real replicas, in `a_charter_that_does_without_her_needs_no_text…`. She read nothing, and the charter came into force. But with three trustees that quorum is Ben alone. He then carried a motion that kept
+nothing of Ann's, and the document was gone, with no word to her. And a quorum of any charter on the line owns the dossier for good, so handing the votes back would not mend that. It was not built into the program.
+
+The vote on a notice, with the ids behind its digest, remains the only way that nothing is known to defeat. It has one more difficulty than was noted above. She may hold work of Ann's beyond her own removal's past, of which
+Ben knows nothing, and an id does not show what it descends from. So she must first tell him what she holds, and he must sign his motion again.
+
 **Still open.** A trustee who has been named can read and then not vote. The experiments above show why she must read first. She is sent the text only when the removed trustees' own votes would make them members, and the voter could as well hand her a bundle.
 
 **Test.** In `removed_trustees::`, `a_contest_shows_another_removed_trustee_no_text_that_it_does_not_keep` and `nor_what_it_keeps_until_her_vote_could_carry_it`, which were seen to fail, and the two that follow them.

@@ -12,6 +12,10 @@ import "./styles/layout.css";
 import "./styles/text.css";
 import "./styles/formatting.css";
 import "./styles/screens.css";
+import "./styles/news.css";
+import "./styles/viewer.css";
+import "./styles/exhibits.css";
+import "./styles/review.css";
 
 showUnseenOnEveryScreen();
 keepMarksOutOfBoxes();

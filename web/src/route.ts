@@ -23,6 +23,7 @@ addEventListener("hashchange", () => (route.value = presentRoute()));
 /** `route` follows this a moment later. */
 export function presentRoute(): Route {
   const path = location.hash.startsWith("#/") ? location.hash.slice(2) : "";
+  if (path === "search") return { page: path };
   const [dossier, page, document, at, length, remark] = path
     .split("/")
     .map((part) => part || undefined);

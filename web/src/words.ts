@@ -22,6 +22,11 @@ export function claimedTime(seconds?: number | null): string {
   return seconds ? new Date(seconds * 1000).toLocaleString(undefined, style) : "";
 }
 
+/** Whether this begins as a person's card does, which stands for all her keys. */
+export function isCard(typed: string): boolean {
+  return typed.startsWith("tideline://card/");
+}
+
 export function isKey(typed: string): boolean {
   return /^[0-9a-f]{64}$/.test(typed);
 }
@@ -53,7 +58,7 @@ const favourite = (key: string) => parseInt(key.slice(0, 4), 16) % TINTS;
  * Gives each of a dossier's people the colour that their key suggests, or else the next that is free.
  * Every laptop deals alike, and a newcomer seldom changes anyone else's colour.
  */
-export function dealTints(keys: string[]) {
+export function dealTints(keys: string[], further: [key: string, chief: string][] = []) {
   const [tints, taken] = [new Map<string, number>(), new Set<number>()];
   for (const key of keys.toSorted()) {
     let tint = favourite(key);
@@ -62,6 +67,7 @@ export function dealTints(keys: string[]) {
     taken.add(tint);
     tints.set(key, tint);
   }
+  for (const [key, chief] of further) tints.set(key, tints.get(chief) ?? favourite(chief));
   dealt.value = tints;
 }
 

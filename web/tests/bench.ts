@@ -256,6 +256,34 @@ test("two million operations", async ({ office }) => {
   await measureFloor(page);
 });
 
+test("two thousand suggestions", async ({ office }) => {
+  const line = `${SENTENCE}The pier was sold for 400 pounds.\n`;
+  const [writer] = await office.found(line.repeat(2000));
+  const page = await office.open(writer);
+  await page.addInitScript(installStopwatch);
+  const [{ id: document }] = await office.ask(writer, "documents");
+  async function typeAt(share: number, what: string) {
+    const place = `#/${office.dossier}/write/${document}/${line.length * 2000 * share}`;
+    await page.evaluate((hash) => (location.hash = hash), place);
+    report(`first text, ${what}`, [await page.waitForTimeout(1000).then(() => reload(page))]);
+    await page.waitForTimeout(2000);
+    await measureTyping(page, what, SENTENCE.repeat(5));
+  }
+  await typeAt(0.75, "with no suggestions");
+  const { basis, text } = await office.ask(writer, `drafts/${document}`);
+  const by = { name: "Lawyer" };
+  const changes = [...text.matchAll(/400/g)].map(({ index: at }) => {
+    return { at, delete: 3, insert: "975", by };
+  });
+  await office.ask(writer, "markup", { document, basis, changes, threads: [] });
+  await typeAt(0.5, "among 2,000 suggestions");
+  const [{ listed }, start] = [await office.ask(writer, "suggestions"), Date.now()];
+  const suggestions = listed.map(({ op }: { op: string }) => op);
+  await office.ask(writer, "answers", { suggestions, accept: true });
+  report(`accepting ${listed.length}`, [Date.now() - start]);
+  expect((await office.text(writer)).match(/975/g)).toHaveLength(2000);
+});
+
 /** Five thousand numbered paragraphs under headings, each with two emphases. */
 function pleading(): RichText {
   const paragraph = `${SENTENCE}The **north pier** was *sold* in March to a firm of no repute. ${SENTENCE}That is all, for now.`;

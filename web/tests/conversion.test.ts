@@ -11,7 +11,7 @@ import { fromDocx } from "../src/import/docx";
 import { fromHtml } from "../src/import/html";
 import { fromMarkdown } from "../src/import/markdown";
 import { dice } from "./support/dice";
-import { paragraphsIn, spell } from "./support/formatted";
+import { lines, paragraphsIn, spell } from "./support/formatted";
 
 const spelt = (rich: RichText) => spell(paragraphsIn(rich));
 
@@ -81,11 +81,12 @@ test("a paste from Word keeps its numbers, as a list or else as text, and its fo
     "number 1 #1: Inner",
     "heading 2: Gap",
     "number 0 #8: Eighth",
-    "8.1 Clause",
+    "number 1 #1: Clause",
     "bullet 0: Bullet",
     "10²[1]",
     "note #1: The <italic>deed</>.",
   ]);
+  expect(lines(fromHtml(html))).toContain("8.1 Clause");
 });
 
 test("a paste from Google Docs is not all bold, and merged cells keep their columns", () => {
@@ -119,7 +120,7 @@ test("Word's own files are read, and what is left out is said", async () => {
     "note #2: Fin.",
   ]);
   expect((await fromDocx(sample("tiny-picture"))).pictures).toMatchObject([{ extension: "png" }]);
-  expect((await fromDocx(sample("comments"))).cautions.join()).toContain("comments");
+  expect((await fromDocx(sample("comments"))).annotations).toHaveLength(2);
 });
 
 test("the numbers of a Word file's paragraphs do not change", async () => {
@@ -134,7 +135,7 @@ test("the numbers of a Word file's paragraphs do not change", async () => {
     .replaceAll("(%2)", "%1.%2")
     .replaceAll("lowerLetter", "decimal");
   const read = await fromDocx(zipSync({ ...parts, "word/numbering.xml": strToU8(clauses) }));
-  expect(spelt(read).slice(0, 3)).toEqual(["number 0 #7: a", "7.1 b", "7.2 c"]);
+  expect(lines(read).slice(0, 3)).toEqual(["7. a", "7.1 b", "7.2 c"]);
 });
 
 test("a Word file that would fill the memory is refused", async () => {

@@ -162,8 +162,8 @@ test("the button that tries a fetch again does not move from under the pointer",
   const page = await office.open(ben);
   // The list is read only now and then, so it may still tell of a fetch that has failed.
   let fetched_bytes: number | undefined = 0;
-  await page.route(/\/exhibits(\?|$)/, async (route) => {
-    const json = await office.ask(ben, "exhibits");
+  await page.route(/\/exhibit-tree(\?|$)/, async (route) => {
+    const json = await office.ask(ben, "exhibit-tree");
     Object.assign(json.exhibits[0], { fetched_bytes, name: `${fetched_bytes}.bin` });
     await route.fulfill({ json });
   });

@@ -311,6 +311,7 @@ test("a picture reaches a colleague and Word, and words link to its exhibit", as
   await bens
     .getByLabel("Markdown or text files")
     .setInputFiles({ name: "back.docx", mimeType: "application/zip", buffer });
+  await bens.getByLabel("Bring it into").selectOption("A new document");
   await agree(bens, "Import");
   await expect(bens.getByRole("heading", { name: "back" })).toBeVisible();
   await expect(sheet(bens).locator(".picture img[alt=Picture]")).toHaveJSProperty(
@@ -391,6 +392,7 @@ test("cutting and pasting, Word and Markdown all keep a document as it is", asyn
     await page
       .getByLabel("Markdown or text files")
       .setInputFiles({ name, mimeType: "application/zip", buffer: bytes });
+    if (name === "back.docx") await page.getByLabel("Bring it into").selectOption("A new document");
     await press(page, "Import");
     if (name === "cut.docx") await expect(page.getByRole("alert")).toContainText("It is damaged");
   }

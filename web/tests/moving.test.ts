@@ -73,7 +73,11 @@ test("after a second lost key the work is moved, and a member follows with one c
     [cat2.key]: "admin",
     [dee.key]: "editor",
   };
-  expect(await office.ask(dee, "members")).toEqual({ members, removed: {} });
+  const people = [ann, ben2, cat2, dee].map(({ key }) => ({
+    name: expect.any(String),
+    keys: [key],
+  }));
+  expect(await office.ask(dee, "members")).toEqual({ members, removed: {}, people });
   const threads: { at: number }[] = await office.ask(dee, "comments");
   expect(threads.toSorted((one, other) => one.at - other.at)).toMatchObject([
     {

@@ -274,6 +274,7 @@ test("someone who is warned of their removal cannot go on typing unaware", async
   await expect(truth(page)).toContainText("Paused");
   await page.keyboard.type(" Unaware.");
   await press(page, "Write anyway");
+  await expect(sheet(page)).toBeEditable();
   await sheet(page).press("Control+End");
   await page.keyboard.type(" Aware.");
   await expect.poll(() => office.text(dee)).toBe("Draft. Aware.");
@@ -338,7 +339,7 @@ test("a senior who is demoted by a junior is offered a contest", async ({ office
   await expect.poll(async () => (await office.ask(ann, "members")).members[ben.key]).toBe("admin");
 });
 
-test("an editor whose work is beyond the quota is told so, and an admin can end it", async ({
+test("an editor whose work is beyond the quota is told so, and an admin can end it @alone", async ({
   office,
 }) => {
   const [ann, dee] = await office.found("Text.", { Dee: "editor" });

@@ -108,54 +108,34 @@ test("the list of dossiers is in natural order, and keeps up", async ({ office }
   await expect(page.locator(".cards bdi")).toHaveText(["Matter 1", "matter 2", "Matter 10"]);
 });
 
-test("an exhibit that is past a limit is named with the reason, and the others are searched", async ({
+test("an exhibit that is past a limit is named with the reason, and the others are searched @alone", async ({
   office,
 }) => {
   const [ann] = await office.found("Text.");
   const word = (body: string) =>
     zipSync({ "word/document.xml": strToU8(`<w:document>${body}</w:document>`) }, { level: 1 });
-  const attached = "--b\r\nContent-Type: image/gif\r\n\r\nGIF89a\r\n".repeat(101);
+  const attached = "--b\r\nContent-Type: image/gif\r\n\r\nGIF89a\r\n".repeat(1001);
   const files = {
     "bomb.docx": word("<a/>".repeat(2_000_001)),
     "chart.docx": word("<w:p><c:chart/></w:p>"),
     "crowd.eml": `From: a@example.org\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n${attached}--b--`,
-    "long.txt": `Amber.\n\n${"x\n\n".repeat(100_000)}Amber.`,
+    "long.txt": `Amber.\n\n${"x\n\n".repeat(2_100_000)}Amber.`,
     "torn.docx": word("<w:p>").slice(0, 50),
   };
   for (const [name, bytes] of Object.entries(files))
     await office.ask(ann, `attach?name=${name}`, new Blob([bytes as BlobPart]));
   const page = await office.open(ann);
-  const workers: string[] = [];
-  page.on("worker", (worker) => workers.push(worker.url()));
   await visit(page, "Search");
   await page.getByRole("searchbox").fill("amber");
   await page.getByText("Not searched: 5 exhibits").click();
   await expect(page.getByLabel("Exhibits that were not searched").locator("li")).toHaveText([
     /^bomb.docx is too large/,
     /^chart.docx has pictures, charts/,
-    /^crowd.eml has more than 100 attachments/,
+    /^crowd.eml has more than 1000 attachments/,
     /^long.txt is so long that only its start was read/,
     /^torn.docx is damaged/,
   ]);
   await expect(hits(page)).toHaveText([/^long.txt/]);
-  expect(workers).toHaveLength(5);
-});
-
-test("an exhibit that takes too long to read is passed over", async ({ office }) => {
-  const [ann] = await office.found("Text.");
-  await office.ask(ann, "attach?name=slow.txt", new Blob(["Amber."]));
-  const page = await office.open(ann);
-  await page.clock.install();
-  const idle = { contentType: "text/javascript", body: "" };
-  await page.context().route(/\/parser\.js/, (route) => route.fulfill(idle));
-  await visit(page, "Search");
-  const started = page.waitForEvent("worker");
-  await page.getByRole("searchbox").fill("amber");
-  const ended = (await started).waitForEvent("close");
-  await page.clock.fastForward(20_000);
-  await page.getByText("Not searched: 1 exhibit").click();
-  await expect(page.getByText("slow.txt took more than 20 seconds to read")).toBeVisible();
-  await ended;
 });
 
 test("a mail or a page is quoted with its striking and its raised figures", async ({ office }) => {

@@ -91,7 +91,7 @@ test("a collision", async ({ office }) => {
   await office.ask(cat, "edit", { document: DOCUMENT, at, delete: 6, insert: "twelve" });
   await share(office, [ann, ben, cat]);
   await expect(page.locator(".collided")).toBeVisible();
-  await page.setViewportSize({ width: 1200, height: 640 });
+  await page.setViewportSize({ width: 1200, height: 780 });
   await take(page, "collision");
 });
 
@@ -105,7 +105,9 @@ test("a removal in mid-edit", async ({ office }) => {
   await expect(sheet(bens)).toContainText("paid to sign. ");
   await bens.keyboard.press("Control+End");
   await office.ask(ann, "revoke", { who: dee.key });
-  await Promise.all([bens.keyboard.type("We have asked the port "), office.sync(ben, ann)]);
+  await bens.keyboard.type("We have asked the port ");
+  await expect(truth(bens)).toContainText("Saved");
+  await office.sync(ben, ann);
   await expect(bens.locator(".notice del")).toBeVisible();
   await office.sync(cat, ben);
   await bens.keyboard.type("authority for");
@@ -128,7 +130,7 @@ test("a duel", async ({ office }) => {
   const page = await office.open(cat);
   await visit(page, "People");
   await expect(page.getByRole("figure")).toBeVisible();
-  await page.locator(".page").evaluate((page) => page.scrollTo(0, page.scrollHeight));
+  await page.getByRole("figure").evaluate((duel) => duel.scrollIntoView({ block: "center" }));
   await take(page, "duel");
 });
 
@@ -138,4 +140,35 @@ test("voting a trustee out", async ({ office }) => {
   await manage(page, "Ben Larsen", "Vote out…");
   await expect(page.getByRole("dialog")).toContainText("must vote too");
   await take(page, "vote-out");
+});
+
+test("suggesting", async ({ office }) => {
+  const [ann, ben] = await newsroom(office);
+  const at = STORY.indexOf("changed hands");
+  await office.ask(ben, "suggestions", { document: DOCUMENT, at, delete: 13, insert: "was sold" });
+  await comment(office, ben, "on the 16th", "Ask the clerk to comment before we run this.");
+  await office.sync(ben, ann);
+  const page = await office.open(ann);
+  await page.setViewportSize({ width: 1200, height: 620 });
+  await expect(page.getByRole("button", { name: "Accept", exact: true })).toBeVisible();
+  await take(page, "suggestion");
+});
+
+test("exhibits", async ({ office }) => {
+  const [ann, , cat] = await newsroom(office);
+  const page = await office.open(ann);
+  const paper = await page.context().newPage();
+  await paper.setContent("<h1>Deed of sale</h1><p>The north pier, with its sheds and cranes.</p>");
+  const file = new Blob([new Uint8Array(await paper.pdf())]);
+  await paper.close();
+  for (const name of ["Deed of sale", "Valuation", "Council/Agenda", "Council/Minutes"])
+    await office.ask(cat, `attach?name=${encodeURIComponent(name)}.pdf`, file);
+  await visit(page, "Exhibits");
+  await visit(page, "Deed of sale.pdf");
+  await expect(page.locator(".preview canvas")).toBeVisible();
+  await visit(page, "All exhibits");
+  await page.locator(".twig").click();
+  await expect(page.getByText("No other copy is known")).toHaveCount(3);
+  await page.setViewportSize({ width: 1200, height: 560 });
+  await take(page, "exhibits");
 });

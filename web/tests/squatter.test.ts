@@ -177,16 +177,19 @@ test("no script of his is run in the editor, though the browser has kept it", as
 
 test("nor is one given an exhibit to read", async ({ office }) => {
   const [ann] = await office.found("Text.");
-  await office.ask(ann, "attach?name=note.txt", new Blob(["Amber."]));
   const his = await office.open(ann);
-  await squat(ann, "onmessage = () => postMessage({ parts: ['His amber'] })", async () => {
+  const blank = await his.context().newPage();
+  await blank.setContent("Amber.");
+  await office.ask(ann, "attach?name=note.pdf", new Blob([new Uint8Array(await blank.pdf())]));
+  await blank.close();
+  await squat(ann, "onmessage = () => postMessage('His amber')", async () => {
     await his.reload();
-    await his.evaluate(async () => (await fetch("/parser.js", { cache: "reload" })).text());
+    await his.evaluate(async () => (await fetch("/pdf.worker.min.js", { cache: "reload" })).text());
   });
   await his.reload();
-  await visit(his, "Search");
-  await his.getByRole("searchbox").fill("amber");
-  await expect(his.locator(".hits li")).toHaveText(/Amber\.$/);
+  await visit(his, "Exhibits");
+  await visit(his, "note.pdf");
+  await expect(his.locator(".page-words")).toHaveText("Amber.");
 });
 
 for (const [how, answer] of Object.entries({

@@ -163,6 +163,40 @@ test("typing in a colleague's figure as that is excluded is marked, or shown as 
   if (!total) expect(await office.text(ben)).toBe("We pay 400");
 });
 
+test("a peer that is slow to turn down such typing is not called silent afterwards", async ({
+  office,
+}) => {
+  const [ann, ben, dee] = await office.found("We pay 400", { Ben: "editor", Dee: "editor" });
+  const page = await office.open(ben);
+  const held: (() => void)[] = [];
+  await page.routeWebSocket(/\/live\//, (socket) => {
+    const peer = socket.connectToServer();
+    socket.onMessage((message) => {
+      if (JSON.parse(`${message}`).type === "edit") held.push(() => peer.send(message));
+      else peer.send(message);
+    });
+  });
+  await page.clock.install({ time: 0 });
+  await page.reload();
+  await Promise.all([ann, ben, dee].map((it) => it.disconnect()));
+  await office.ask(ann, "revoke", { who: dee.key });
+  await office.ask(dee, "edit", { document: DOCUMENT, at: 7, delete: 3, insert: "9" });
+  await office.sync(ben, dee);
+  await expect(sheet(page)).toHaveText("We pay 9");
+
+  // The exclusion takes the typing away before the page's patience ends.
+  await sheet(page).press("Control+End");
+  await page.clock.pauseAt(3_600_000);
+  await page.keyboard.type("5");
+  await expect.poll(() => held.length).toBe(1);
+  await office.sync(ben, ann);
+  await expect(sheet(page)).toHaveText("We pay 400");
+  await page.clock.resume();
+  await expect(truth(page)).toContainText("not answering");
+  held[0]();
+  await expect(truth(page)).toContainText("Some of your typing is not saved");
+});
+
 test("marks of direction are not obeyed in typing that is shown as unsaved", async ({ office }) => {
   const [ann] = await office.found("Text.");
   const [page, [{ id }]] = [await office.open(ann), await office.ask(ann, "documents")];

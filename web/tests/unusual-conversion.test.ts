@@ -85,7 +85,9 @@ test("Word: a line that is moved up as a whole keeps its figures", async () => {
 test("Word: tracked changes in a footnote, and words drawn beside a picture, are reported", async () => {
   const footnotes = `<w:footnote w:id="1">${paragraph(`<w:del ${TRACKED}>${run("not")}</w:del>`)}</w:footnote>`;
   const reference = paragraph('<w:r><w:footnoteReference w:id="1"/></w:r>');
-  expect((await readWord(reference, { footnotes })).cautions.join()).toContain("tracked changes");
+  expect((await readWord(reference, { footnotes })).tracked).toMatchObject([
+    { from: 2, to: 5, insert: "" },
+  ]);
   const group = '<w:r><w:pict><v:imagedata/><v:textpath string="VOID"/></w:pict></w:r>';
   expect((await readWord(paragraph(group))).cautions.join()).toContain("a shape");
 });

@@ -182,10 +182,10 @@ test("words that only a style's colour sets off, or that are tracked, are report
   const tracked = await readWord(
     paragraph(`${run("may ")}<w:ins ${TRACKED}>${run("not")}</w:ins>`),
   );
-  expect(tracked.cautions.join()).toContain("tracked changes");
-  expect(tracked.annotations).toMatchObject([
-    { from: 0, to: 3, proposal: "Ben proposed in Word to add “not”." },
-  ]);
+  expect(tracked).toMatchObject({
+    text: "may ",
+    tracked: [{ from: 4, to: 4, insert: "not", by: { name: "Ben" } }],
+  });
   const pasted = fromHtml("may <span class=msoIns><ins>not</ins></span>");
   expect(spelt(pasted)).toEqual(["may <underline>not</>"]);
   expect(pasted.losses[0].what).toContain("tracked changes");

@@ -4,7 +4,7 @@ import { Text } from "@codemirror/state";
 import { expect, test } from "@playwright/test";
 import { strFromU8, unzipSync } from "fflate";
 import { toDocx } from "../src/export/docx";
-import { withComments } from "../src/export/docx-comments";
+import { commented, withComments } from "../src/export/docx-comments";
 import type { Paragraph } from "../src/export/paragraphs";
 import { PLAIN } from "../src/format/styles";
 import { fromDocx } from "../src/import/docx";
@@ -84,7 +84,7 @@ test("an exported comment covers all its words, or says that they are gone", () 
   const { paragraphs, comments } = withComments(
     Text.of([text]),
     [plain(text)],
-    threads as Thread[],
+    (threads as Thread[]).map((it) => commented(Text.of([text]), it)),
   );
   const file = toDocx(paragraphs, undefined, comments);
   const [range] = /<w:commentRangeStart w:id="0".*End w:id="0"\/>/.exec(
@@ -112,7 +112,7 @@ test("a comment is never inside a footnote, and never has a footnote's id", () =
   const { paragraphs, comments } = withComments(
     Text.of(["Rent†", "Plus tax."]),
     all,
-    threads as Thread[],
+    (threads as Thread[]).map((it) => commented(Text.of(["Rent†", "Plus tax."]), it)),
   );
   const file = toDocx(paragraphs, undefined, comments);
   expect(part(file, "footnotes.xml")).not.toContain("comment");

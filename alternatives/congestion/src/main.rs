@@ -3,9 +3,13 @@
 
 mod controllers;
 mod flows;
+#[allow(dead_code, reason = "no contender yields")]
 #[path = "../../../crates/tideline-net/src/congestion.rs"]
 mod shipped;
 mod westwood;
+#[allow(dead_code, reason = "no contender yields")]
+#[path = "../../../crates/tideline-net/src/yielding.rs"]
+mod yielding;
 
 use std::{
     cell::Cell,

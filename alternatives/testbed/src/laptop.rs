@@ -63,12 +63,14 @@ pub fn write_log(home: &Path, dossier: OpId, blocks: &[Block]) -> Result<u64> {
 pub fn write_snapshot(home: &Path) -> Result<()> {
     let laptop = load(home)?;
     let (id, snapshot) = (laptop.dossier().id(), laptop.dossier().snapshot());
-    Ok(Home::open(home)?.dossier_records(&id.0).put(record::SNAPSHOT, &snapshot)?)
+    Home::open(home)?.dossier_records(&id.0).put_large(record::SNAPSHOT, |sink| sink(&snapshot))?;
+    Ok(())
 }
 
 /// That snapshot, or nothing if there is none.
 pub fn read_snapshot(home: &Home, dossier: OpId) -> Result<Vec<u8>> {
-    Ok(home.dossier_records(&dossier.0).get(record::SNAPSHOT)?.unwrap_or_default())
+    let value = home.dossier_records(&dossier.0).get_large(record::SNAPSHOT)?;
+    Ok(value.and_then(|it| it.read(0..it.size_bytes())).unwrap_or_default())
 }
 
 /// Opens the one dossier in a home, as a peer does.

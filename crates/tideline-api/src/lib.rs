@@ -10,6 +10,7 @@
 //! | Modules | Are |
 //! |---|---|
 //! | `routes`, `failure`, `metrics` | The routes, how they fail, and how they are doing |
+//! | `autostart` | Starting at login |
 //! | `server`, `lobby`, `guard` | The socket, and who may use it |
 //! | `assets`, `entry`, `reentry`, `unlocking`, `stamp`, `detour` | The editor's files, and letting a browser in |
 
@@ -17,6 +18,7 @@
 mod routing;
 
 mod assets;
+mod autostart;
 #[cfg(test)]
 mod description;
 mod detour;
@@ -31,12 +33,13 @@ mod server;
 mod stamp;
 mod unlocking;
 
+pub use autostart::Autostart;
 pub use entry::{Destination, Entry};
 pub use guard::Access;
 pub use reentry::BrowserVisits;
 pub use server::{Server, router};
 pub use tideline::{
-    Kind, NameWarning, Person, Problem, Removal, Role, Service, Signed, Standing,
+    Kind, NameWarning, Person, Problem, Removal, Role, Service, Signed, Standing, backup,
     content::{
         AcceptUnfinished, Basis, Character, Choose, Collision, Collisions, Decoded, Document,
         DocumentText, Edit, Elsewhere, Excluded, Exported, FolderFile, FolderHasher, FolderImport,
@@ -47,10 +50,11 @@ pub use tideline::{
     count,
     damage::{AcceptLoss, Damage},
     dossiers::{Created, Identity, NewDossier, Summary},
-    editor::Stint,
+    editor::{Answer as SuggestionAnswer, Answered, Stint, Suggest, Suggestion, Suggestions},
     excerpt,
     exhibits::{
-        Attached, ExcludedExhibit, Exhibit, ExhibitChange, Exhibits, ExhibitsRead, Fetched,
+        Attached, AttachedMany, Branch, ExcludedExhibit, Exhibit, ExhibitChange, Exhibits,
+        ExhibitsRead, Fetched, FetchedMany, Heading, HubCopy, Leaving, LeftOut, Selection,
         check_bundled_exhibits,
     },
     history::{
@@ -58,9 +62,11 @@ pub use tideline::{
         ListedExhibit, Omissions, Verified, bundle,
     },
     hubs::{ChangeHubs, Hubs, parse_hub},
-    keychain, list,
+    keep_notes, keychain, list,
     moving::{Follow, Move, MovePreview, Moved, Settled, Settlement},
     network::{Contact, Contacts, Invitation, Progress, Refreshed, SyncWith, Synced},
+    news::{DossierNews, News},
+    people,
     permissions::{
         Acted, Alert, Approve, Approved, Change, Charter, CharterFate, CharterMention, Charters,
         Concern, Consent, Consequences, Deed, DeedKind, Dismissal, Droppable, Effects, Grant,
@@ -71,6 +77,7 @@ pub use tideline::{
     },
     reachability::{HubStatus, Isolation, IsolationCause},
     sealing::{Assurance, RecoveryPhrase, Seal, check_passphrase},
+    search::{Finding, Findings, Unsearched, Within, read_piped},
     spell,
     status::{Partner, Review, Status, SyncState},
     steers_direction,

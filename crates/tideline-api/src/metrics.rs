@@ -71,6 +71,7 @@ pub(crate) async fn metrics(
     let mut registry = Registry::with_prefix("tideline");
     for (name, help, value) in [
         ("dossiers", "Dossiers in the home", dossiers.len()),
+        ("open_dossiers", "Those that are in memory", service.dossiers_in_memory()),
         ("operations", "Operations saved in them", operations),
         ("peers", "Peers that are connected", contacts().filter(|it| it.connected).count()),
     ] {

@@ -18,7 +18,9 @@ use tokio::{net::TcpListener, sync::Notify, time::sleep};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
-    Access, DESCRIPTION, Kind, Problem, Service, assets, detour,
+    Access, DESCRIPTION, Kind, Problem, Service, assets,
+    autostart::{self, RunningOptions},
+    detour,
     entry::{self, Entry, EntryCodes},
     failure::{self, Failure},
     guard,
@@ -39,6 +41,7 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .merge(routes::all())
         .routes(routes!(metrics::metrics))
+        .routes(routes!(autostart::autostart, autostart::set_autostart))
         .routes(routes!(entry::offer_entry))
         .routes(routes!(reentry::pass))
 }
@@ -84,6 +87,7 @@ pub struct Server {
     token: String,
     stamper: Stamper,
     entry_codes: Arc<EntryCodes>,
+    options: RunningOptions,
 }
 
 impl Server {
@@ -112,12 +116,18 @@ impl Server {
             token,
             stamper,
             entry_codes: Arc::default(),
+            options: RunningOptions::default(),
         })
     }
 
     /// Lets in a browser with a code, though the system does not say that it is this user's own.
     pub fn trust_other_users(&mut self) {
         self.stamper.trusts_other_users = true;
+    }
+
+    /// Says which options of `tideline up` the peer is to have again, if it is told to start at login.
+    pub fn note_options(&mut self, options: Vec<String>) {
+        self.options = RunningOptions(options.into());
     }
 
     /// Where it listens.
@@ -186,8 +196,11 @@ impl Server {
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(description_as_json));
         // In this order, it is the API that answers for an unknown path.
-        let routes =
-            open.merge(api).layer(Extension(access)).layer(Extension(self.entry_codes.clone()));
+        let routes = open
+            .merge(api)
+            .layer(Extension(access))
+            .layer(Extension(self.entry_codes.clone()))
+            .layer(Extension(self.options.clone()));
         self.answer(routes, std::future::pending()).await
     }
 

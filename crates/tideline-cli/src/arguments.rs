@@ -33,6 +33,11 @@ pub enum Command {
     Up(Up),
     /// Open the editor, starting your peer if it is not running; a desktop's launcher does this
     Launch(Up),
+    /// Start your peer whenever you log in, or no longer, or say which it is
+    Autostart {
+        #[command(subcommand)]
+        switch: Option<Switch>,
+    },
     /// Run a hub, through which laptops behind routers reach each other
     ///
     /// Run it on any small machine with a public address, and open its port for both TCP and UDP. It
@@ -45,6 +50,9 @@ pub enum Command {
         /// A file that holds the 24 words, so that they are not asked for
         #[arg(long, value_name = "FILE")]
         phrase_file: Option<PathBuf>,
+        /// Also restore your dossiers and exhibits from the backup in this folder
+        #[arg(long, value_name = "FOLDER")]
+        backup: Option<PathBuf>,
     },
     /// Print the script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
@@ -52,11 +60,124 @@ pub enum Command {
     Openapi,
 }
 
+#[derive(Args)]
+pub struct Search {
+    #[arg(required = true)]
+    pub words: Vec<String>,
+    /// Search only this one
+    #[arg(long)]
+    pub dossier: Option<String>,
+    /// Give at most so many results [default: a million]
+    #[arg(long)]
+    pub limit: Option<usize>,
+}
+
+#[derive(Subcommand)]
+pub enum Switch {
+    /// Start it at each login, with these options of `up`
+    On(Up),
+    /// No longer start it. A peer that is running goes on
+    Off,
+}
+
+#[derive(Subcommand)]
+pub enum BackupStep {
+    /// Back up to this folder now, and every hour while your peer runs
+    To { folder: PathBuf },
+    /// Bring the backup up to date
+    Now,
+    /// Make no more backups. Those so far stay
+    Off,
+}
+
+#[derive(Subcommand)]
+pub enum DeviceStep {
+    /// Make a card of this key and two more, and print the phrase from which those two come
+    Setup {
+        /// Make one though you have one, because its phrase is lost or its keys are used up
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Make this empty home one of your computers, and fetch your dossiers
+    Link {
+        /// The address of your other computer, of a colleague or of an office, as its `tideline id` prints it
+        peer: String,
+        /// A file that holds the device phrase, or a recovery phrase
+        #[arg(long, value_name = "FILE")]
+        phrase_file: Option<PathBuf>,
+        /// Which device this is to be [default: 2, unless that has been linked before]
+        #[arg(long, value_name = "N")]
+        device: Option<u8>,
+        #[command(flatten)]
+        word: Word,
+    },
+    /// Let in the other keys on a member's card, wherever you are an admin
+    Admit {
+        /// [default: your own]
+        card: Option<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Report one of your other computers lost, so that its key is removed from all your dossiers
+    Lost {
+        /// A file that holds the device phrase, or that computer's own recovery phrase
+        #[arg(long, value_name = "FILE")]
+        phrase_file: Option<PathBuf>,
+        /// With the device phrase, its number, as `tideline device` shows it
+        #[arg(long, value_name = "N")]
+        device: Option<u8>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+#[derive(Args)]
+pub struct Onboard {
+    /// A CSV file with the columns name, card and team
+    pub staff: PathBuf,
+    #[arg(required = true)]
+    pub dossiers: Vec<String>,
+    /// [default: everyone on the list]
+    #[arg(long)]
+    pub team: Option<String>,
+    /// reader or editor
+    #[arg(long)]
+    pub role: Role,
+    #[command(flatten)]
+    pub consent: Consent,
+}
+
+#[derive(Args)]
+pub struct Steward {
+    /// The cooperative's file of clerks and offices; without one, only a key's own word is heeded
+    pub cooperative: Option<PathBuf>,
+    /// An office of your own bureau [default: all that the file lists]
+    #[arg(long = "office", value_name = "KEY")]
+    pub offices: Vec<String>,
+    /// Tell no office of this dossier, which is then missing from their reports
+    #[arg(long, value_name = "DOSSIER")]
+    pub unlisted: Vec<String>,
+    /// Undo that
+    #[arg(long, value_name = "DOSSIER")]
+    pub listed: Vec<String>,
+    /// Be no steward. The file is still used for alerts, and to report a lost device
+    #[arg(long)]
+    pub off: bool,
+    /// Only say whether it is one
+    #[arg(long, conflicts_with_all = ["cooperative", "offices", "unlisted", "listed", "off"])]
+    pub status: bool,
+}
+
 #[derive(Subcommand)]
 pub enum Request {
+    /// Keep an encrypted backup of all your dossiers and exhibits, or say how old it is
+    Backup {
+        #[command(subcommand)]
+        step: Option<BackupStep>,
+    },
     /// Open the editor of your running peer in a browser, and let that browser in
     Open { dossier: Option<String> },
-    /// Show your key, which an admin needs to invite you, and its fingerprint
+    /// Show your key, which an admin needs to invite you, its fingerprint, and your address
     Id {
         /// Set the name that you go by in dossiers that you make
         #[arg(long)]
@@ -79,6 +200,13 @@ pub enum Request {
     },
     /// List your dossiers, or the documents in one
     List { dossier: Option<String> },
+    /// Say which dossiers have something unread, or a step that waits for you, most urgent first
+    News,
+    /// Find words in the documents, comments and held exhibits of every dossier
+    ///
+    /// Case and accents do not matter. All the words must be in one document, comment or exhibit, and
+    /// those in quotation marks must be together: `tideline search '"harbour master" 1987'`.
+    Search(Search),
     /// Make a dossier
     ///
     /// Trustees are founding admins whose majority can settle any removal for good, even the
@@ -118,8 +246,58 @@ pub enum Request {
         /// A ticket, or a link with which this waits for the admin's approval; either may be in its message
         #[arg(required = true)]
         ticket: Vec<String>,
+        /// Fetch every dossier that one peer shares with you, given the address that its `tideline id` prints
+        #[arg(long)]
+        all: bool,
         #[command(flatten)]
         word: Word,
+    },
+    /// List the dossiers that colleagues have shared with you since `join --all`, or answer those offers
+    Offers {
+        /// Fetch this one
+        #[arg(long, value_name = "DOSSIER")]
+        accept: Vec<String>,
+        /// Do not offer this one again
+        #[arg(long, value_name = "DOSSIER")]
+        decline: Vec<String>,
+        /// Ask this colleague no more
+        #[arg(long, value_name = "KEY")]
+        forget: Vec<String>,
+    },
+    /// Show your card and your computers; or set up, link or report one
+    Device {
+        #[command(subcommand)]
+        step: Option<DeviceStep>,
+    },
+    /// Let a team from a spreadsheet into some dossiers, after one preview; it is safe to run again
+    Onboard(Onboard),
+    /// Have your peer remove lost and struck keys by itself, wherever you are an admin
+    Steward(Steward),
+    /// Make this peer a bureau's office, which keeps strikes and says where they have been carried out
+    Office {
+        /// The cooperative's clerks and offices
+        cooperative: PathBuf,
+        /// The bureau's list, as for `onboard`
+        staff: PathBuf,
+    },
+    /// As a clerk, sign that someone is to be removed from every dossier; it takes two clerks
+    Offboard {
+        /// Their card, or one key
+        who: String,
+        /// Sign nothing, and only say where that is done
+        #[arg(long)]
+        report: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// List who has a seat where, by your own copies and, at an office, the stewards' rolls
+    Audit {
+        /// Only the seats of this name or key
+        #[arg(long, value_name = "NAME")]
+        who: Option<String>,
+        /// Print it for a spreadsheet
+        #[arg(long)]
+        csv: bool,
     },
     /// List the hubs through which a dossier's members reach each other; an admin can change them
     Hubs {
@@ -128,6 +306,15 @@ pub enum Request {
         #[arg(long, value_name = "HUB")]
         add: Vec<String>,
         /// A listed hub, or just its IP:PORT
+        #[arg(long, value_name = "HUB")]
+        remove: Vec<String>,
+    },
+    /// List your cooperative's hubs, of which each new dossier gets two, after making any change
+    Pool {
+        /// What `tideline hub` printed
+        #[arg(long, value_name = "HUB")]
+        add: Vec<String>,
+        /// A hub of the pool, or just its IP:PORT
         #[arg(long, value_name = "HUB")]
         remove: Vec<String>,
     },
@@ -254,6 +441,19 @@ pub enum Request {
     Permissions { dossier: String },
     /// Change a document, making it if need be; positions count Unicode code points
     Edit(Edit),
+    /// Suggest a change, which is no part of the text until an editor accepts it
+    Suggest(Edit),
+    /// List the suggestions that wait for an answer
+    Suggestions {
+        dossier: String,
+        /// Only those in this document
+        #[arg(long)]
+        document: Option<String>,
+    },
+    /// Accept suggestions, which become your own edits
+    Accept(Answering),
+    /// Reject suggestions, or withdraw your own
+    Reject(Answering),
     /// Print a document
     Cat { dossier: String, document: String },
     /// Bring in a folder of `.md` files as plain text, each named by its path without `.md`
@@ -275,16 +475,26 @@ pub enum Request {
         #[arg(long)]
         force: bool,
     },
-    /// Add a file of any kind to a dossier, as an exhibit
+    /// Add a file of any kind to a dossier as an exhibit, or each file in a folder and its subfolders
     Attach {
         dossier: String,
+        #[arg(value_name = "FILE_OR_FOLDER")]
         file: PathBuf,
-        /// What to call it, if not by the file's own name
+        /// What to call a file, if not by its own name; or the folder of exhibits that a folder's files go in
         #[arg(long)]
         name: Option<String>,
+        /// Take a folder's hidden files too, and those that systems and programs leave in it
+        #[arg(long)]
+        hidden: bool,
     },
-    /// Write an exhibit to a new file, fetching it first from a colleague if it is not here
-    Fetch { dossier: String, name: String, file: PathBuf },
+    /// Write an exhibit to a new file, fetching it first if it is not here
+    Fetch {
+        dossier: String,
+        /// The exhibit; or with a last slash a folder of them, of which `/` is the top
+        name: String,
+        /// The new file, or the folder to write to
+        file: PathBuf,
+    },
     /// List a dossier's exhibits and who holds them, after making any change that is asked for
     Exhibits(Exhibits),
     /// Exchange work with one peer until both are done, or else with the mailboxes of the hubs
@@ -293,6 +503,9 @@ pub enum Request {
         /// The peer, as its `tideline up` shows it, or their name if their address is known
         #[arg(long, value_name = "KEY@IP:PORT")]
         with: Option<String>,
+        /// Do not wait for your exhibits to be left at the hubs
+        #[arg(long, conflicts_with = "with")]
+        no_exhibits: bool,
         // Brings at once what a quota would hold back for a day. Off because the quotas are what
         // bounds a flood. Turn it on for a trusted colleague whose work was turned away. The gain
         // was not measured. See journal/admission.md.
@@ -420,9 +633,15 @@ pub struct Hub {
     /// How many gigabytes of sealed work the hub keeps for laptops that are asleep; 0 keeps none
     #[arg(long, value_name = "N", default_value_t = 8)]
     pub mailbox_gigabytes: u32,
+    /// How many gigabytes of sealed exhibits it keeps besides, of which one person may fill three eighths
+    #[arg(long, value_name = "N", default_value_t = 64.0, value_parser = gigabytes)]
+    pub exhibit_gigabytes: f64,
     /// Where /metrics is served [default: 127.0.0.1:7435, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
     pub metrics: Option<SocketAddr>,
+    /// Install it as a service that starts with this machine, and start that; it needs root and systemd
+    #[arg(long)]
+    pub install: bool,
 }
 
 #[derive(Args)]
@@ -430,6 +649,9 @@ pub struct Up {
     /// Whether a desktop started it, so that a person is there though no terminal is.
     #[arg(skip)]
     pub is_launched: bool,
+    /// Whether a login started it, so that nothing is shown unless it needs the user.
+    #[arg(long, hide = true)]
+    pub at_login: bool,
     /// Where other peers connect [default: 0.0.0.0:7433, or any port if that is busy]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
@@ -478,7 +700,7 @@ pub struct Up {
     // Leaves it to the user when to sync. Off because edits and removals then wait for `sync`. Turn
     // it on to stage an order of events, as the tests do. The gain was not measured. It has no
     // journal entry; the nearest is journal/running-scripts.md.
-    /// Dial other peers only when told to
+    /// Dial other peers only when told to, and the other trustees before a vote
     #[arg(long)]
     pub manual: bool,
 }
@@ -495,7 +717,7 @@ pub struct New {
     /// How many trustees carry a motion [default: a majority]
     #[arg(long, value_name = "N")]
     pub quorum: Option<u32>,
-    /// A hub through which the members reach each other; `tideline hubs` can list one later
+    /// A hub through which the members reach each other; `tideline hubs` can list one later [default: two of `tideline pool`]
     #[arg(long = "hub", value_name = "HUB")]
     pub hubs: Vec<String>,
 }
@@ -569,7 +791,7 @@ pub struct Invite {
 #[derive(Args)]
 pub struct Grant {
     pub dossier: String,
-    /// What their `tideline id` prints; or if they are in the dossier already, their name, for which
+    /// Their card, or what their `tideline id` prints; or if they are in the dossier already, their name, for which
     /// a promotion needs a terminal or --yes
     pub key: String,
     /// reader, editor or admin
@@ -696,6 +918,20 @@ pub struct Import {
 }
 
 #[derive(Args)]
+pub struct Answering {
+    pub dossier: String,
+    /// The ids that `tideline suggestions` shows
+    #[arg(value_name = "OP", required_unless_present = "all", conflicts_with = "all")]
+    pub ops: Vec<String>,
+    /// Answer all that wait
+    #[arg(long)]
+    pub all: bool,
+    /// With --all, only those in this document
+    #[arg(long, requires = "all")]
+    pub document: Option<String>,
+}
+
+#[derive(Args)]
 pub struct Edit {
     pub dossier: String,
     pub document: String,
@@ -776,4 +1012,12 @@ pub struct Exhibits {
     /// Delete this laptop's copy of an exhibit even if it is the last, which nothing can undo
     #[arg(long, value_name = "NAME", group = "change")]
     pub destroy_for_ever: Option<String>,
+}
+
+fn gigabytes(typed: &str) -> Result<f64, &'static str> {
+    typed
+        .parse()
+        .ok()
+        .filter(|it| (0.0..=1e6).contains(it))
+        .ok_or("give a number from 0 to 1000000")
 }

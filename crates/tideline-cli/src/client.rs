@@ -15,7 +15,7 @@ use serde::{
     Serialize,
     de::{DeserializeOwned, IgnoredAny},
 };
-use tideline_api::{Access, Kind, Problem, Progress, Service};
+use tideline_api::{Access, Kind, Problem, Progress};
 use tideline_node::Peer;
 use tideline_store::Home;
 use tokio::net::TcpStream;
@@ -56,7 +56,7 @@ impl Client {
             Turn::Ours(home) => {
                 let peer = Peer::open(home)?;
                 peer.tie_earlier_moves().await;
-                Self::Own { router: tideline_api::router(Service::new(peer.clone())), peer }
+                Self::Own { router: tideline_api::router(crate::reading::service(&peer)), peer }
             }
         })
     }

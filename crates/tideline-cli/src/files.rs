@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -12,6 +12,8 @@ use tideline_api::{Kind, Problem};
 use tideline_platform::{file, folder, private};
 
 use crate::leftovers::{HIDDEN_PREFIX, Leftovers, VISIBLE_PREFIX};
+
+const SYNCS_AT_ONCE: usize = 16;
 
 /// A file for a user, which gets its name only once it is whole. If it is dropped, nothing has changed.
 pub struct Draft {
@@ -39,16 +41,32 @@ enum Whole {
 impl Draft {
     /// Begins a file that only this user may read, under a name that nothing has yet.
     pub fn of_new(target: &Path) -> Result<Self, Problem> {
-        if target.symlink_metadata().is_ok() {
-            return Err(file_problem(target, &io::ErrorKind::AlreadyExists.into()));
-        }
+        require_absent(target)?;
         Leftovers::lock().enter(folder_of(target))?;
         match file::nameless(folder_of(target)) {
             Some(file) => {
                 Ok(Self { file, passing: None, target: target.to_owned(), may_replace: false })
             }
-            None => Self::beside(target, private::new_permissions(true), false),
+            None => Self::beside(target, false),
         }
+    }
+
+    /// The same for one of many. It has a passing name, so that giving it its own takes no wait for the disk.
+    pub fn among_many(target: &Path) -> Result<Self, Problem> {
+        require_absent(target).and_then(|()| Self::beside(target, false))
+    }
+
+    /// Finishes many, with several waits for the disk at once.
+    pub fn finish_all(mut drafts: Vec<Self>) -> Result<Vec<Finished>, Problem> {
+        let share = drafts.len().div_ceil(SYNCS_AT_ONCE);
+        std::thread::scope(|scope| {
+            let mut threads = Vec::new();
+            while !drafts.is_empty() {
+                let some = drafts.split_off(drafts.len().saturating_sub(share));
+                threads.push(scope.spawn(|| Vec::from_iter(some.into_iter().map(Self::finish))));
+            }
+            threads.into_iter().flat_map(|it| it.join().expect("a sync does not panic")).collect()
+        })
     }
 
     /// Begins a file that takes the place and the permissions of any that is there.
@@ -56,21 +74,21 @@ impl Draft {
         if target.is_dir() {
             return Err(file_problem(target, &io::ErrorKind::IsADirectory.into()));
         }
-        let draft = Self::beside(target, private::new_permissions(false), true)?;
-        if let Ok(old) = fs::metadata(target) {
-            // A stick's file system may have no permissions to set.
-            _ = draft.file.set_permissions(old.permissions());
+        let draft = Self::beside(target, true)?;
+        if let Some(passing) = &draft.passing {
+            // There may be no such file, and a stick's file system may have no permissions to set.
+            _ = private::copy_permissions(target, passing);
         }
         Ok(draft)
     }
 
-    fn beside(target: &Path, permissions: Permissions, may_replace: bool) -> Result<Self, Problem> {
+    /// Only a new file is private.
+    fn beside(target: &Path, may_replace: bool) -> Result<Self, Problem> {
         let mut leftovers = Leftovers::lock();
         leftovers.enter(folder_of(target))?;
         let file = tempfile::Builder::new()
             .prefix(if may_replace { HIDDEN_PREFIX } else { VISIBLE_PREFIX })
-            .permissions(permissions)
-            .tempfile_in(folder_of(target));
+            .make_in(folder_of(target), |path| private::create_new(path, !may_replace));
         let file = file.map_err(|error| file_problem(target, &error))?;
         leftovers.add(file.path());
         let (file, passing) = file.into_parts();
@@ -143,6 +161,13 @@ pub fn make_folder(folder: &Path) -> Result<(), Problem> {
     let missing = Vec::from_iter(folder.ancestors().take_while(is_missing));
     fs::create_dir_all(folder).map_err(|error| file_problem(folder, &error))?;
     missing.into_iter().try_for_each(|made| sync_folder(folder_of(made)))
+}
+
+fn require_absent(target: &Path) -> Result<(), Problem> {
+    match target.symlink_metadata() {
+        Ok(_) => Err(file_problem(target, &io::ErrorKind::AlreadyExists.into())),
+        Err(_) => Ok(()),
+    }
 }
 
 fn sync_folder(folder: &Path) -> Result<(), Problem> {

@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, TryLockError},
+    fs::{self, TryLockError},
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
@@ -14,7 +14,7 @@ use std::{
 };
 
 use tideline_api::Problem;
-use tideline_platform::signals::Stops;
+use tideline_platform::{file::Latch, folder::latch, signals::Stops};
 
 use crate::files::file_problem;
 
@@ -35,7 +35,7 @@ static LEFTOVERS: Mutex<Leftovers> =
 pub struct Leftovers {
     drafts: Vec<PathBuf>,
     /// The folders that it writes to, each with its lock.
-    folders: BTreeMap<PathBuf, Option<File>>,
+    folders: BTreeMap<PathBuf, Option<Latch>>,
 }
 
 impl Leftovers {
@@ -71,13 +71,13 @@ async fn clear_up_on(mut stops: Stops) {
 }
 
 /// Deletes the drafts in a folder if nobody is writing there, and then takes a writer's lock.
-fn clear_and_lock(folder: &Path) -> Result<Option<File>, Problem> {
+fn clear_and_lock(folder: &Path) -> Result<Option<Latch>, Problem> {
     // A home's folder is locked for each use of its key's files, which would wait for this writer for ever.
     if tideline_store::is_home(folder) {
         return Ok(None);
     }
     // A drop box cannot be opened, and a missing folder is reported when the draft is made.
-    let Ok(lock) = File::open(folder) else { return Ok(None) };
+    let Ok(lock) = latch(folder) else { return Ok(None) };
     let is_refused = |outcome| matches!(outcome, Err(TryLockError::WouldBlock));
     if !is_refused(lock.try_lock()) {
         remove_drafts(folder)?;

@@ -7,18 +7,18 @@ use std::{
 
 use crate::{
     Refusal,
-    codec::{Put, Reader},
+    codec::Reader,
     paged::Paged,
-    storable::{Storable, store_fields},
+    shelved::{PAGE, Shelf, Shelves, Writer, decode_page},
+    storable::Storable,
 };
-
-/// The entries that are encoded together.
-const PAGE: usize = 32;
 
 /// A list that grows only at its end, for entries that take far more memory than bytes and that are
 /// seldom read once they are old. Clones share their pages, and whatever any of them has decoded.
 #[derive(Clone, Debug)]
 pub(crate) struct Archive<T> {
+    /// The pages that a snapshot held.
+    shelf: Shelf<T>,
     pages: Paged<Arc<Page<T>>>,
     /// The entries that follow the pages.
     recent: Vec<T>,
@@ -33,22 +33,42 @@ struct Page<T> {
 
 impl<T> Default for Archive<T> {
     fn default() -> Self {
-        Self { pages: Paged::default(), recent: Vec::new() }
+        Self { shelf: Shelf::default(), pages: Paged::default(), recent: Vec::new() }
     }
 }
 
-impl<T: Storable> Archive<T> {
+impl<T: Storable + Clone> Archive<T> {
     pub fn len(&self) -> usize {
-        self.pages.len() * PAGE + self.recent.len()
+        self.paged() + self.recent.len()
+    }
+
+    fn paged(&self) -> usize {
+        self.shelf.len() + self.pages.len() * PAGE
+    }
+
+    /// Writes the pages, and adds the other entries to `rest`.
+    pub fn write(&self, writer: &mut Writer, rest: &mut Vec<u8>) {
+        self.shelf.write(writer);
+        self.pages.iter().for_each(|page| writer.write_page(&page.bytes));
+        writer.end_list();
+        self.recent.store(rest);
+    }
+
+    pub fn read(shelves: &mut Shelves, rest: &mut Reader) -> Result<Self, Refusal> {
+        Ok(Self { shelf: shelves.next()?, pages: Paged::default(), recent: Vec::load(rest)? })
     }
 
     pub fn push(&mut self, entry: T) {
         self.recent.push(entry);
     }
 
+    pub fn drop_pages(&mut self) {
+        self.shelf.drop_pages();
+    }
+
     /// Takes back entries that were pushed since the last [`Archive::compact`].
     pub fn truncate(&mut self, length: usize) {
-        self.recent.truncate(length - self.pages.len() * PAGE);
+        self.recent.truncate(length - self.paged());
     }
 
     /// Encodes as many of the recent entries as make whole pages.
@@ -66,41 +86,28 @@ impl<T: Storable> Archive<T> {
     }
 }
 
-impl<T: Storable> Index<usize> for Archive<T> {
+impl<T: Storable + Clone> Index<usize> for Archive<T> {
     type Output = T;
 
     fn index(&self, index: usize) -> &T {
-        match self.pages.get(index / PAGE) {
-            Some(page) => &page.entries()[index % PAGE],
-            None => &self.recent[index - self.pages.len() * PAGE],
-        }
+        self.shelf.get(index).unwrap_or_else(|| {
+            match self.pages.get((index - self.shelf.len()) / PAGE) {
+                Some(page) => &page.entries()[index % PAGE],
+                None => &self.recent[index - self.paged()],
+            }
+        })
     }
 }
 
-impl<T: Storable> Page<T> {
+impl<T: Storable + Clone> Page<T> {
     fn of(bytes: &[u8]) -> Self {
         Self { bytes: bytes.into(), entries: OnceLock::new() }
     }
 
     fn entries(&self) -> &[T] {
-        self.entries.get_or_init(|| {
-            let from = &mut Reader::new(&self.bytes);
-            (0..PAGE).map(|_| T::load(from).expect("this program encoded the page")).collect()
-        })
+        self.entries.get_or_init(|| decode_page(&self.bytes))
     }
 }
-
-impl<T: Storable> Storable for Page<T> {
-    fn store(&self, out: &mut Vec<u8>) {
-        out.put_bytes(&self.bytes);
-    }
-
-    fn load(from: &mut Reader) -> Result<Self, Refusal> {
-        Ok(Self::of(from.bytes(usize::MAX, "a snapshot")?))
-    }
-}
-
-store_fields!(Archive<T> { pages, recent });
 
 #[cfg(test)]
 mod tests {
@@ -113,11 +120,18 @@ mod tests {
             (archive.len()..archive.len() + added + 2).for_each(|it| archive.push(it as u32 * 7));
             archive.truncate(archive.len() - 2);
             archive.compact();
-            let mut bytes = Vec::new();
-            archive.store(&mut bytes);
-            archive = Archive::load(&mut Reader::new(&bytes)).unwrap();
+            let (mut bytes, mut rest) = (Vec::new(), Vec::new());
+            let mut sink = |part: &[u8]| bytes.extend_from_slice(part);
+            let mut writer = Writer::new(&mut sink);
+            archive.write(&mut writer, &mut rest);
+            let directory = writer.directory;
+            let source: Arc<dyn crate::SnapshotSource> = Arc::new(bytes);
+            let shelves = &mut Shelves::new(&source, &directory);
+            archive = Archive::read(shelves, &mut Reader::new(&rest)).unwrap();
         }
-        assert_eq!((archive.len(), archive[PAGE]), (5 * PAGE + 5, PAGE as u32 * 7));
+        (5 * PAGE + 5..8 * PAGE).for_each(|it| archive.push(it as u32 * 7));
+        archive.compact();
+        assert_eq!((archive.len(), archive[6 * PAGE]), (8 * PAGE, 6 * PAGE as u32 * 7));
         assert_eq!(archive.pages.iter().filter(|it| it.entries.get().is_some()).count(), 1);
         assert!((0..archive.len()).all(|index| archive[index] == index as u32 * 7));
     }

@@ -2,7 +2,12 @@
 
 use std::ops::Range;
 
-use crate::{paged::Paged, storable::store_fields};
+use crate::{
+    Refusal,
+    codec::{Put, Reader},
+    paged::Paged,
+    storable::{Storable, store_fields},
+};
 
 /// A growable set of indexes.
 #[derive(Clone, Debug, Default)]
@@ -83,19 +88,38 @@ pub(crate) fn stretches(mut word: u64, base: u32) -> impl Iterator<Item = Range<
 /// Cuts the indexes into consecutive groups, and finds the group of an index in constant time.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Groups {
-    /// For each 64 indexes: those that start a group, and how many groups start before them.
-    words: Paged<(u64, u32)>,
+    words: Paged<Word>,
     count: u32,
 }
 
+/// What is known of 64 indexes. Padding would make it a third larger.
+#[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
+struct Word {
+    /// Those that start a group.
+    starts: u64,
+    /// How many groups start before them.
+    before: u32,
+}
+
 impl Groups {
+    /// The groups that start at the set bits of some words.
+    pub fn from_words(words: impl Iterator<Item = u64>) -> Self {
+        let mut count = 0;
+        let counted = words.map(|starts| {
+            count += starts.count_ones();
+            Word { starts, before: count - starts.count_ones() }
+        });
+        Self { words: counted.collect(), count }
+    }
+
     /// Starts a group at `index`, which is beyond every earlier start.
     pub fn start(&mut self, index: u32) {
         let word = index as usize / 64;
         while self.words.len() <= word {
-            self.words.push((0, self.count));
+            self.words.push(Word { starts: 0, before: self.count });
         }
-        self.words[word].0 |= 1 << (index % 64);
+        self.words[word].starts |= 1 << (index % 64);
         self.count += 1;
     }
 
@@ -107,13 +131,7 @@ impl Groups {
     /// Whether a group starts at `index`.
     pub fn is_start(&self, index: u32) -> bool {
         let word = self.words.get(index as usize / 64);
-        word.is_some_and(|(starts, _)| starts >> (index % 64) & 1 == 1)
-    }
-
-    /// The index at which each group starts.
-    pub fn starts(&self) -> impl Iterator<Item = u32> {
-        let words = (0..).step_by(64).zip(self.words.iter());
-        words.flat_map(|(base, &(starts, _))| stretches(starts, base)).flatten()
+        word.is_some_and(|it| it.starts >> (index % 64) & 1 == 1)
     }
 
     /// The last group that starts at or before `index`.
@@ -126,15 +144,33 @@ impl Groups {
         self.count = self.starting_before(index);
         self.words.truncate(index as usize / 64 + 1);
         if self.words.len() > index as usize / 64 {
-            self.words[index as usize / 64].0 &= low_bits(index % 64);
+            self.words[index as usize / 64].starts &= low_bits(index % 64);
         }
         self.count as usize
     }
 
     fn starting_before(&self, index: u32) -> u32 {
-        self.words.get(index as usize / 64).map_or(self.count, |(starts, before)| {
+        self.words.get(index as usize / 64).map_or(self.count, |&Word { starts, before }| {
             before + (starts & low_bits(index % 64)).count_ones()
         })
+    }
+}
+
+/// Only the bits are stored, up to the last start.
+impl Storable for Groups {
+    fn store(&self, out: &mut Vec<u8>) {
+        let empty = self.words.iter().rev().take_while(|it| it.starts == 0).count();
+        out.put_count(self.words.len() - empty);
+        self.words
+            .range(0..self.words.len() - empty)
+            .for_each(|&Word { starts, .. }| starts.store(out));
+    }
+
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        let length = from.number()? as usize * size_of::<u64>();
+        Ok(Self::from_words(
+            from.take(length)?.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)),
+        ))
     }
 }
 
@@ -142,13 +178,13 @@ impl Groups {
 impl FromIterator<u32> for Groups {
     fn from_iter<I: IntoIterator<Item = u32>>(starts: I) -> Self {
         let (mut words, mut count) = (Paged::default(), 0);
-        let (mut word, mut word_end) = ((0, 0), 64);
+        let (mut word, mut word_end) = (Word { starts: 0, before: 0 }, 64);
         starts.into_iter().for_each(|index| {
             while u64::from(index) >= word_end {
-                words.push(std::mem::replace(&mut word, (0, count)));
+                words.push(std::mem::replace(&mut word, Word { starts: 0, before: count }));
                 word_end += 64;
             }
-            word.0 |= 1 << (index % 64);
+            word.starts |= 1 << (index % 64);
             count += 1;
         });
         words.push(word);

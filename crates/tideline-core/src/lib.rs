@@ -75,14 +75,18 @@ mod dossier;
 mod error;
 pub mod graph;
 pub mod limits;
+mod memo;
 mod operation;
 pub mod pack;
 mod packed;
 mod paged;
+mod parallel;
+mod parts;
 pub mod ranges;
 #[doc(hidden)]
 pub mod reads;
 pub mod rule;
+mod shelved;
 mod storable;
 mod text;
 
@@ -90,14 +94,15 @@ pub use dossier::{
     Act, ActError, Author, Ballot, Batch, Choice, Collision, Deed, Deleters, Difference, Dispute,
     Document, Dossier, Doubt, Draft, Exhibit, ExhibitFact, FormatAgain, Inheritance, Load,
     LostRemovals, MissedRemoval, Moment, NameChange, NextLinks, Notice, Obstacle, Origin, Orphans,
-    Ouster, Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder,
+    Ouster, Outline, Overtaken, Passage, Permissions, Pointer, Preview, Proposal, Reason, Recorder,
     Reformatting, Rehearsal, Remark, Restoration, Restore, Reversal, RivalFormats, Ruling, Source,
     Splice, Survey, Thread, Update, View, Voter, Wording,
 };
+pub use dossier::{Answering, OppositeAnswers, Suggestion};
 pub use dossier::{
     Change, Concerns, Formatting, Replaced, Rewrite, Span, Spans, Spot, Styling, Tie, style_between,
 };
-pub use dossier::{CrossedReplacement, OwnBars};
+pub use dossier::{CrossedReplacement, OwnBars, Shelving};
 pub use dossier::{
     Naming, RepeatedDocument, RepeatedText, Revision, Revival, RowEdit, UnfinishedChange,
 };
@@ -105,12 +110,13 @@ pub use error::{Malformed, Refusal, Unprovable};
 pub use graph::{After, Links, Salt};
 pub use operation::{
     Action, Anchor, Attachment, Char, Charter, Claim, ClaimKind, Digest, Edit, Fingerprint,
-    Founding, Key, Log, Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side, Signature,
-    Signer, Transcription, WithheldHub, verify, verify_all,
+    Founding, Key, KeyCard, Log, Move, NotHex, Op, OpId, Permission, Proof, Role, Setting, Side,
+    Signature, Signer, Transcription, WithheldHub, verify, verify_all,
 };
-pub use operation::{Attribute, Format, Growth};
+pub use operation::{Answer, Attribute, Format, Growth, Suggested, SuggestedFormat};
 pub use pack::{
-    Block, Fate, OrphanBuffer, OrphanLimits, Outlook, Pack, PackOptions, Signed,
+    Block, Fate, Filling, OrphanBuffer, OrphanLimits, Outlook, Pack, PackOptions, Signed,
     StrandedCorrection, StrandedText, VerifiedPack,
 };
+pub use shelved::SnapshotSource;
 pub use text::TextChange;

@@ -52,14 +52,18 @@ pub const MOVE_SEARCH_CHARS: usize = 256 << 10;
 /// The most of an author's long cuts that are indexed, and the most of its own cuts and pastes that a save
 /// searches at once: about a whole dossier's. Any further cut is noted as untraced.
 pub const PAST_CUT_CHARS: usize = 2 << 20;
-/// So many formats of one character, on each of so many branches of an author's log, are compared with the others.
-pub const FORMATS_COMPARED: usize = 4;
 /// The longest name of a dossier, document or person.
 pub const NAME_BYTES: usize = 1024;
 /// The largest attached file.
 pub const ATTACHMENT_BYTES: u64 = 16 << 30;
 /// The longest comment or reply.
 pub const COMMENT_BYTES: usize = 64 << 10;
+/// The most text in one suggestion: what it replaces, what it inserts, and the values of its formats.
+pub const SUGGESTED_BYTES: usize = 128 << 10;
+/// The most formats in one suggestion.
+pub const SUGGESTED_FORMATS: usize = 4096;
+/// The most edits that one answer to a suggestion names, and the most answers that it settles.
+pub const ANSWER_LINKS: usize = 256;
 /// The longest record of an earlier dossier's permission operation. An honest one takes about 300 bytes.
 pub const TRANSCRIPTION_BYTES: usize = 64 << 10;
 /// The most of those records that are read from a move, and from any one member after it.
@@ -102,6 +106,12 @@ pub(crate) const SHORT_WITNESSES_A_BATCH: usize = 128;
 pub(crate) const TYPING_STRIDE: usize = 16;
 /// The same within a run of erasing, whose ids each need the id of what they erase.
 pub(crate) const ERASING_STRIDE: usize = 8;
+/// The most secrets that a signer remembers sharing with others. Each takes about 0.1 ms to work out again.
+pub(crate) const SHARED_SECRETS: usize = 2048;
+/// The most linked ids that are remembered while a pack is read, at 40 bytes each.
+pub(crate) const REMEMBERED_IDS: usize = 16 << 10;
+/// A pack of fewer runs than this is shorter in rows than in columns.
+pub const COLUMNS_FROM_RUNS: usize = 64;
 /// A restoration signs one note for a run of more sentences than this, and otherwise one for each.
 pub(crate) const SENTENCES_NOTED_SINGLY: usize = 8;
 /// The most notices that are held although they have no effect.
@@ -124,3 +134,6 @@ pub const SKIM_DOUBTS: usize = 16;
 pub const OWN_BACKLOG_SIZE: u64 = 16 << 10;
 /// The most tips of a forked log that are tried together as what a notice keeps. Each try hashes them all.
 pub(crate) const TIPS_SOUGHT_FOR_A_KEEP: usize = 16;
+
+/// The keys on one person's card.
+pub const CARD_KEYS: usize = 4;

@@ -60,45 +60,7 @@ impl Page {
     }
 }
 
-/// So many pages, filled by these stretches.
-fn pages_of<T: Copy + Default>(
-    count: usize,
-    stretches: impl Iterator<Item = (Range<u32>, T)>,
-) -> impl Iterator<Item = Arc<[T]>> {
-    let blank = |_| Arc::from_iter(std::iter::repeat_n(T::default(), PAGE));
-    let mut pages = Vec::from_iter((0..count).map(blank));
-    // Asking at each write whether its page is shared would make it wait for the write before.
-    let mut writable = Vec::from_iter(pages.iter_mut().map(Arc::make_mut));
-    stretches.for_each(|(indexes, number)| {
-        let (mut start, end) = (indexes.start as usize, indexes.end as usize);
-        while start < end {
-            let length = (end - start).min(PAGE - start % PAGE);
-            writable[start / PAGE][start % PAGE..][..length].fill(number);
-            start += length;
-        }
-    });
-    pages.into_iter()
-}
-
 impl Packed {
-    /// So many numbers, none above `largest`, which these stretches set in any order.
-    pub fn from_stretches(
-        length: usize,
-        largest: u32,
-        stretches: impl Iterator<Item = (Range<u32>, u32)>,
-    ) -> Self {
-        let count = length.div_ceil(PAGE);
-        let full = if largest < 0x1_0000 {
-            let stretches = stretches.map(|(indexes, number)| (indexes, number as u16));
-            pages_of(count, stretches).map(Page::Medium).collect()
-        } else {
-            pages_of(count, stretches).map(Page::Wide).collect()
-        };
-        let mut packed = Self { full, tail: Vec::new() };
-        packed.truncate(length);
-        packed
-    }
-
     pub fn len(&self) -> usize {
         self.full.len() * PAGE + self.tail.len()
     }
@@ -170,7 +132,24 @@ impl Packed {
     }
 
     /// Appends the UTF-8 of the characters whose code points are at these indexes.
+    #[inline]
     pub fn append_utf8(&self, indexes: Range<usize>, out: &mut Vec<u8>) {
+        // Most stretches are a word long. A copy of a fixed length has no branch to guess wrongly,
+        // so the waits on memory for one stretch and the next overlap.
+        if let Some(Page::Narrow(page)) = self.full.get(indexes.start / PAGE)
+            && let Some(bytes) = page[indexes.start % PAGE..].first_chunk::<32>()
+            && indexes.len() <= bytes.len()
+            && bytes.iter().fold(0, |bits, byte| bits | byte).is_ascii()
+        {
+            reads::record();
+            let end = out.len() + indexes.len();
+            out.extend_from_slice(bytes);
+            return out.truncate(end);
+        }
+        self.append_any_utf8(indexes, out);
+    }
+
+    fn append_any_utf8(&self, indexes: Range<usize>, out: &mut Vec<u8>) {
         for part in by_page(indexes) {
             match self.ascii(&part) {
                 Some(bytes) => out.extend_from_slice(bytes),
@@ -224,26 +203,18 @@ mod tests {
     }
 
     #[test]
-    fn stretches_may_come_in_any_order_and_cross_pages() {
-        let (cut, end) = (PAGE as u32 + 3, 3 * PAGE as u32 + 1);
-        for largest in [9, 0x1_0000] {
-            let stretches = [(cut..end, largest), (0..cut, 1)];
-            let packed = Packed::from_stretches(end as usize, largest, stretches.into_iter());
-            let expected = (0..end).map(|index| if index < cut { 1 } else { largest });
-            assert_eq!(numbers(&packed), Vec::from_iter(expected));
-        }
-    }
-
-    #[test]
     fn text_of_every_width_comes_back() {
         // The two characters of "Ã©" are the two bytes of "é".
         let text = ["a", "Ã©", "b", "潮", "🌊"].map(|part| part.repeat(PAGE + 1000)).concat();
         let (mut packed, mut back) = (Packed::default(), Vec::new());
         packed.extend_from_text(&text);
-        for start in (0..packed.len()).step_by(62) {
-            packed.append_utf8(start..packed.len().min(start + 62), &mut back);
+        for step in [62, 7] {
+            back.clear();
+            for start in (0..packed.len()).step_by(step) {
+                packed.append_utf8(start..packed.len().min(start + step), &mut back);
+            }
+            assert_eq!(back, text.as_bytes());
         }
-        assert_eq!(back, text.as_bytes());
         assert_eq!(packed.utf8_len(3..packed.len()), text.len() - 3);
     }
 }

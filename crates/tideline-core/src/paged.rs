@@ -12,28 +12,28 @@ use crate::{
     storable::Storable,
 };
 
-/// About how much memory a page takes. A clone costs one pointer for each page, and the first write
-/// to a page that is shared copies that page.
-const PAGE_BYTES: usize = 32 << 10;
+/// About how much memory a page takes. A clone costs one pointer for each page and a copy of the last,
+/// and the first write to a page that is shared copies that page.
+const PAGE_BYTES: usize = 8 << 10;
 
 /// A growable array in pages, which are copied on write. Elements should be cheap to clone.
 #[derive(Clone, Debug)]
-pub(crate) struct Paged<T> {
+pub(crate) struct Paged<T, const BYTES: usize = PAGE_BYTES> {
     /// Each holds exactly [`Paged::PAGE`] elements.
     full: Vec<Arc<[T]>>,
     /// The rest, which are fewer. They are never shared, so appending needs no check.
     tail: Vec<T>,
 }
 
-impl<T> Default for Paged<T> {
+impl<T, const BYTES: usize> Default for Paged<T, BYTES> {
     fn default() -> Self {
         Self { full: Vec::new(), tail: Vec::new() }
     }
 }
 
-impl<T: Clone> Paged<T> {
+impl<T: Clone, const BYTES: usize> Paged<T, BYTES> {
     /// The elements in a page. A power of two makes indexing a shift and a mask.
-    const PAGE: usize = 1 << (PAGE_BYTES / size_of::<T>()).ilog2();
+    const PAGE: usize = 1 << (BYTES / size_of::<T>()).ilog2();
 
     pub fn len(&self) -> usize {
         self.full.len() * Self::PAGE + self.tail.len()
@@ -49,6 +49,19 @@ impl<T: Clone> Paged<T> {
 
     pub fn last(&self) -> Option<&T> {
         self.get(self.len().checked_sub(1)?)
+    }
+
+    /// As [`slice::partition_point`].
+    pub fn partition_point(&self, is_before: impl Fn(&T) -> bool) -> usize {
+        // What is sought is usually recent.
+        let number = match self.full.last() {
+            Some(last) if !is_before(&last[Self::PAGE - 1]) => {
+                self.full.partition_point(|page| is_before(&page[Self::PAGE - 1]))
+            }
+            _ => self.full.len(),
+        };
+        let page = self.full.get(number).map_or(&self.tail[..], |page| page);
+        number * Self::PAGE + page.partition_point(is_before)
     }
 
     pub fn last_mut(&mut self) -> Option<&mut T> {
@@ -106,7 +119,7 @@ impl<T: Clone> Paged<T> {
     }
 }
 
-impl<T: Clone> Extend<T> for Paged<T> {
+impl<T: Clone, const BYTES: usize> Extend<T> for Paged<T, BYTES> {
     fn extend<I: IntoIterator<Item = T>>(&mut self, elements: I) {
         let mut elements = elements.into_iter();
         loop {
@@ -118,7 +131,7 @@ impl<T: Clone> Extend<T> for Paged<T> {
     }
 }
 
-impl<T: Clone> FromIterator<T> for Paged<T> {
+impl<T: Clone, const BYTES: usize> FromIterator<T> for Paged<T, BYTES> {
     fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Self {
         let mut paged = Self::default();
         paged.extend(elements);
@@ -126,7 +139,14 @@ impl<T: Clone> FromIterator<T> for Paged<T> {
     }
 }
 
-impl<T: Clone + Storable> Storable for Paged<T> {
+impl<T: Clone, const BYTES: usize> From<&[T]> for Paged<T, BYTES> {
+    fn from(elements: &[T]) -> Self {
+        let pages = elements.chunks_exact(Self::PAGE);
+        Self { tail: pages.remainder().to_vec(), full: pages.map(Arc::from).collect() }
+    }
+}
+
+impl<T: Clone + Storable, const BYTES: usize> Storable for Paged<T, BYTES> {
     fn store(&self, out: &mut Vec<u8>) {
         out.put_count(self.len());
         self.iter().for_each(|element| element.store(out));
@@ -141,7 +161,7 @@ impl<T: Clone + Storable> Storable for Paged<T> {
     }
 }
 
-impl<T: Clone> Index<usize> for Paged<T> {
+impl<T: Clone, const BYTES: usize> Index<usize> for Paged<T, BYTES> {
     type Output = T;
 
     fn index(&self, index: usize) -> &T {
@@ -153,7 +173,7 @@ impl<T: Clone> Index<usize> for Paged<T> {
     }
 }
 
-impl<T: Clone> IndexMut<usize> for Paged<T> {
+impl<T: Clone, const BYTES: usize> IndexMut<usize> for Paged<T, BYTES> {
     fn index_mut(&mut self, index: usize) -> &mut T {
         let number = (index / Self::PAGE).min(self.full.len());
         &mut self.page_mut(number)[index - number * Self::PAGE]
@@ -170,7 +190,7 @@ mod tests {
     fn it_reads_as_a_vector_does_at_the_edges_of_pages() {
         let edges = [0, 1, PAGE - 1, PAGE, PAGE + 1, 2 * PAGE, 2 * PAGE + 7];
         for (length, start) in edges.iter().flat_map(|&end| edges.map(|start| (end, start))) {
-            let mut paged = Paged::from_iter(0..3 * PAGE);
+            let mut paged = Paged::<_>::from_iter(0..3 * PAGE);
             paged.truncate(length);
             assert_eq!((paged.len(), paged.last().copied()), (length, length.checked_sub(1)));
             assert_eq!(paged.get(start).copied(), (start < length).then_some(start));
@@ -182,7 +202,7 @@ mod tests {
 
     #[test]
     fn a_clone_does_not_see_later_writes() {
-        let mut paged = Paged::from_iter(0..2 * PAGE + 1);
+        let mut paged = Paged::<_>::from_iter(0..2 * PAGE + 1);
         let clone = paged.clone();
         paged[0] = 9;
         paged.truncate(PAGE + 1);

@@ -15,6 +15,9 @@ pub enum StartError {
     /// The addresses to advertise are none, too many, not all at one port, or such as nobody can dial.
     #[error("a hub needs one to four addresses that others can dial, all with the same port")]
     Advertise,
+    /// Another process is serving the same mailboxes.
+    #[error("another hub is running on this home")]
+    Running,
     /// The file of the mailboxes could not be opened.
     #[error("the hub could not open its mailboxes")]
     Store(#[from] StoreError),

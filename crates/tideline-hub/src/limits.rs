@@ -2,10 +2,26 @@
 
 use std::{ops::Range, time::Duration};
 
-/// How many callers may be shaking hands at once, before they have shown the password.
+/// How many callers may be shaking hands at once who have not knocked,
 pub const LOBBY_PLACES: usize = 512;
-/// How long a caller has for that: three round trips, on a link that loses packets.
+/// or up to this many from several hosts if there are files to spare, since busy laptops may all connect and only then speak,
+pub const SPARE_LOBBY_PLACES: usize = 4096;
+/// and how many who have, if there are files for them. A hub's whole crowd may come at once.
+pub const KNOCKED_PLACES: usize = 16_384;
+/// So many of those are a crowd, whose dials to the mailboxes are not answered.
+pub const CROWD: usize = 512;
+/// How many handshakes begin in each round of the scheduler. One host has at most half.
+pub const HANDSHAKES_A_ROUND: usize = 32;
+/// One that has waited this long for its turn is not begun, since its caller is about to give up.
+pub const HANDSHAKE_WAIT: Duration = Duration::from_secs(6);
+/// One that has begun is finished, and its first requests are read, by so many reads that take no turn.
+pub const HANDSHAKE_READS: u32 = 4;
+/// How much of a caller's first message is searched for the knock, in a crowd.
+pub const PEEKED_BYTES: usize = 2048;
+/// How long a caller has to knock and be given its turn,
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// and then to finish. A laptop gives up sooner, and so learns that its packets may be too large.
+pub const HANDSHAKE_END: Duration = Duration::from_secs(10);
 /// The most that is read of a caller's HTTP request.
 pub const REQUEST_BYTES: u64 = 8192;
 /// How many connections the kernel holds until they are accepted, as when all return after a restart.
@@ -36,8 +52,12 @@ pub const ROUND_BYTES: usize = 4096;
 pub const READ_BYTES: usize = 128;
 /// A client is pinged when it has said nothing for about this long.
 pub const CLIENT_QUIET: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(20);
-/// It is disconnected if it then says nothing for this long.
-pub const PING_PATIENCE: Duration = Duration::from_secs(5);
+/// It is disconnected if it then says nothing for this long, besides what the hub's own lateness can explain.
+pub fn ping_patience(lateness: Duration) -> Duration {
+    Duration::from_secs(5) + Duration::from_secs(60).min(32 * lateness)
+}
+/// How often that lateness is measured.
+pub const LATENESS_PERIOD: Duration = Duration::from_millis(500);
 /// The largest batch of packets that is passed on. With its header it fits the protocol's 64 KiB.
 pub const FORWARDED_BYTES: usize = 63 << 10;
 /// What a queued message is charged besides its packets.
@@ -131,3 +151,84 @@ pub const MAILBOX_FIRST_FLIGHT_BYTES: u32 = 1 << 20;
 pub const MAILBOX_BUSY_BYTES: usize = 512 << 10;
 /// What they then send a new caller before anything is confirmed.
 pub const MAILBOX_BUSY_FIRST_FLIGHT_BYTES: u32 = 16 << 10;
+
+/// The most cores that a hub uses. Each costs memory, and this many serve more laptops than one port has room for.
+pub const CORES: usize = 8;
+/// How many prepared statements a connection to the file keeps, which is all of them.
+pub const STATEMENTS: usize = 128;
+/// Posts that are waiting join a group, which is synced once, for twice as long as the last sync took,
+pub fn group_time(last_sync: Duration) -> Duration {
+    (2 * last_sync).clamp(Duration::from_millis(8), Duration::from_millis(100))
+}
+/// or until it holds this much.
+pub const GROUP_BYTES: usize = 4 << 20;
+/// SQLite begins its log again only when nobody is reading. Beyond this size the writer waits for that.
+pub const LOG_BYTES: u64 = 64 << 20;
+/// The hourly chores are done in one part for each so many bytes of the file.
+pub const CHORE_PART_BYTES: u64 = 4 << 20;
+/// A hub that has no more parts than this does its chores before it serves anyone.
+pub const CHORE_PARTS_BEFORE_SERVING: u64 = 8;
+/// How many dials may be waiting for their alarms.
+pub const QUESTIONS_AT_ONCE: usize = 256;
+
+/// A longer reply to a read goes on a connection of its own, which does not fill the queue of a thin line.
+pub const LINK_REPLY_BYTES: usize = 1 << 20;
+/// What a request on a link is charged besides its bytes.
+pub const ERRAND_OVERHEAD_BYTES: usize = 256;
+/// A client whose alarms take longer than this is told that the hub is at work on them.
+pub const BUSY_NOTICE: Duration = Duration::from_millis(100);
+/// How many colleagues are told of an arrival, and how many of those who do not seek the caller are called.
+/// A colleague who knows of as many already is not told.
+pub const CALLED_AT_A_ROLL: usize = 16;
+/// The time between two rolls of the same keys, for each of those.
+pub const ROLL_REST_A_KEY: Duration = Duration::from_millis(2);
+/// So much of a client's buffer for reading, and of its roll, is part of what every client costs.
+pub const UNCHARGED_BUFFER_BYTES: usize = 16 << 10;
+pub const UNCHARGED_ROLL_BYTES: usize = 4 << 10;
+/// A longer reply to a read on a link needs a lease, or if peers are waiting for it, one of four times this.
+pub const UNLEASED_REPLY_BYTES: usize = 16 << 10;
+/// What all leases may cover at once, which is a quarter of a second of a gigabit,
+pub const LEASED_BYTES: usize = 32 << 20;
+/// and those of one host.
+pub const HOST_LEASED_BYTES: usize = 8 << 20;
+/// When a lease lapses.
+pub const LEASE: Duration = Duration::from_secs(4);
+
+/// What the lockers may take of the disk, unless the operator says otherwise.
+pub const LOCKER_CAPACITY_BYTES: u64 = 64 << 30;
+/// What files leave free on the disk, for parcels. Below half of it, the newest files are deleted.
+pub const LOCKER_DISK_RESERVE_BYTES: u64 = 1 << 30;
+/// The eighths of the lockers that one key may fill,
+pub const LOCKER_EIGHTHS_BY_KEY: u64 = 3;
+/// and one network,
+pub const LOCKER_EIGHTHS_BY_NETWORK: u64 = 5;
+/// and all new keys together.
+pub const LOCKER_EIGHTHS_OF_NEW_KEYS: u64 = 6;
+/// Permits and wants may go beyond all those limits by one part in this many.
+pub const LOCKER_SLACK_PARTS: u64 = 64;
+/// What an upload or a drawer is charged besides its bytes,
+pub const UPLOAD_OVERHEAD_BYTES: u64 = 4096;
+/// and a permit or a want.
+pub const PERMIT_BYTES: u64 = 256;
+/// The most drawers of one poster in one locker,
+pub const DRAWERS: u32 = 256;
+/// and the most permits that one person gives there. With those, an opening's work is bounded for each member.
+pub const PERMITS: u32 = 80_000;
+/// A reply lists no more drawers once their labels have this much.
+pub const LISTED_DRAWERS_BYTES: usize = 512 << 10;
+/// An unfinished upload is deleted when nothing has been added for this long, and an empty drawer likewise.
+pub const UNFINISHED_UPLOAD_S: u32 = 7 * 24 * 3600;
+/// How often the lockers look for what has expired, and at the disk.
+pub const LOCKER_REVIEW: Duration = Duration::from_secs(60);
+/// Segments are synced together, up to this much,
+pub const STORED_TOGETHER_BYTES: usize = 2 << 20;
+/// unless the next takes longer than this to come.
+pub const STORING_PAUSE: Duration = Duration::from_millis(250);
+/// What a caller may have been sent from a locker and not confirmed, which is a stream's whole window,
+pub const UNCONFIRMED_BYTES: usize = 3 << 20;
+/// while there are at most this many callers. More of them each get less, down to two segments.
+pub const CALLERS_AT_FULL_WINDOW: usize = 12;
+/// Of how many lockers one person is reminded,
+pub const REMINDERS_FOR_ONE: usize = 64;
+/// and how many people are.
+pub const REMINDED: usize = 65_536;

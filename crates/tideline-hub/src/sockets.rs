@@ -28,7 +28,8 @@ fn is_next_port_free(socket: SocketAddr) -> bool {
 fn bind_once(listen: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     let tcp = open(listen, Type::STREAM)?;
     // A hub that restarts must not wait for its last run's connections to time out.
-    tcp.set_reuse_address(true)?;
+    // On Windows that would take a port which is in use.
+    tcp.set_reuse_address(cfg!(unix))?;
     tcp.bind(&listen.into())?;
     tcp.listen(limits::BACKLOG)?;
     let udp = open(listen, Type::DGRAM)?;

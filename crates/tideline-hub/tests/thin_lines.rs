@@ -57,7 +57,9 @@ async fn a_caller_is_taken_for_idle_only_once_its_reply_has_arrived() -> Result<
     };
     ask(&hub, &connection, post).await?;
     network.set_link(near, Link::new(100, 500, 500, 0.0));
-    let reply = ask(&hub, &connection, Request::Fetch { mailbox, serials: vec![1] }).await?;
+    let reply =
+        ask(&hub, &connection, Request::Fetch { mailbox, serials: vec![1], hashes: Vec::new() })
+            .await?;
     assert!(reply.len() > BODY_BYTES);
     let ending = timeout(PATIENCE, connection.closed()).await?;
     assert!(format!("{ending:?}").contains("idle"), "{ending:?}");

@@ -100,6 +100,23 @@ impl<'a> Announcements<'a> {
     }
 }
 
+/// Parts some notices, ancestors first, into the bodies of parcels. The last few go alone, and so do the few dozen before
+/// them, since most recipients lack no more and fetch only the parcels that they lack.
+pub(crate) fn frames(mut notices: Vec<Notice>) -> Vec<Vec<Notice>> {
+    let mut frames = Vec::new();
+    let mut most_bytes = limits::NOTICE_TIERS_BYTES.into_iter();
+    while !notices.is_empty() {
+        let (most, mut bytes) = (most_bytes.next().unwrap_or(limits::NOTICES_BYTES), 0);
+        let has_room = |it: &&Notice| {
+            bytes += it.size_bytes();
+            bytes - it.size_bytes() < most
+        };
+        let count = notices.iter().rev().take_while(has_room).count();
+        frames.insert(0, notices.split_off(notices.len() - count));
+    }
+    frames
+}
+
 fn without_entries(notices: Vec<(Entry, Notice)>) -> Vec<Notice> {
     notices.into_iter().map(|(_, notice)| notice).collect()
 }

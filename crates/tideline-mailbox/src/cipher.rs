@@ -7,6 +7,8 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tideline_core::codec::{Put, Reader};
 
 const SALT_BYTES: usize = 24;
+/// Random bytes, which a parcel's label and body share.
+pub(crate) type Salt = [u8; SALT_BYTES];
 /// Nothing is padded to less, so a few keystrokes look like a sentence.
 const LEAST_PADDED_BYTES: usize = 256;
 
@@ -25,7 +27,7 @@ impl Entropy {
         Self(blake3::Hasher::new_keyed(seed).finalize_xof())
     }
 
-    fn array<const N: usize>(&mut self) -> [u8; N] {
+    pub fn array<const N: usize>(&mut self) -> [u8; N] {
         let mut bytes = [0; N];
         self.0.fill(&mut bytes);
         bytes
@@ -51,13 +53,23 @@ impl TryRng for Entropy {
 
 impl TryCryptoRng for Entropy {}
 
-/// A random salt, and `plain` encrypted under the key that the salt picks.
-pub(crate) fn seal(secret: &[u8; 32], part: Part, plain: &[u8], entropy: &mut Entropy) -> Vec<u8> {
-    let salt = entropy.array();
+/// A random `salt`, and `plain` encrypted under the key that it picks for this part.
+pub(crate) fn seal(secret: &[u8; 32], part: Part, plain: &[u8], salt: Salt) -> Vec<u8> {
+    seal_padded(secret, part, plain, salt, padded_length)
+}
+
+/// The same, but `padded` says to what length.
+pub(crate) fn seal_padded(
+    secret: &[u8; 32],
+    part: Part,
+    plain: &[u8],
+    salt: Salt,
+    padded: impl FnOnce(usize) -> usize,
+) -> Vec<u8> {
     let mut text = Vec::new();
     text.put_bytes(plain);
-    text.resize(padded_length(text.len()), 0);
-    let (key, nonce) = one_use_key(secret, part, &salt);
+    text.resize(padded(text.len()), 0);
+    let (key, nonce) = cipher(&one_use_key(secret, part, &salt));
     key.seal_in_place_append_tag(nonce, Aad::empty(), &mut text)
         .expect("a parcel is far shorter than GCM's limit of 64 GiB");
     [&salt[..], &text].concat()
@@ -65,21 +77,29 @@ pub(crate) fn seal(secret: &[u8; 32], part: Part, plain: &[u8], entropy: &mut En
 
 /// What [`seal`] was given, unless the bytes were altered or sealed under another key.
 pub(crate) fn open(secret: &[u8; 32], part: Part, sealed: &[u8]) -> Option<Vec<u8>> {
-    let (salt, text) = sealed.split_first_chunk()?;
-    let ((key, nonce), mut text) = (one_use_key(secret, part, salt), text.to_vec());
+    open_under(&one_use_key(secret, part, sealed.first_chunk()?), sealed)
+}
+
+/// The same for someone who has only the key of these very bytes.
+pub(crate) fn open_under(key: &[u8; 32], sealed: &[u8]) -> Option<Vec<u8>> {
+    let ((key, nonce), mut text) = (cipher(key), sealed.get(SALT_BYTES..)?.to_vec());
     let padded = key.open_in_place(nonce, Aad::empty(), &mut text).ok()?;
     Reader::new(padded).bytes(usize::MAX, "a parcel").ok().map(Vec::from)
 }
 
+/// The key of one part of one parcel.
+pub(crate) fn one_use_key(secret: &[u8; 32], part: Part, salt: &Salt) -> [u8; 32] {
+    blake3::Hasher::new_keyed(secret).update(&[part as u8]).update(salt).finalize().into()
+}
+
 /// No two messages share a key, so the nonce can be fixed.
-fn one_use_key(secret: &[u8; 32], part: Part, salt: &[u8; SALT_BYTES]) -> (LessSafeKey, Nonce) {
-    let hash = blake3::Hasher::new_keyed(secret).update(&[part as u8]).update(salt).finalize();
-    let key = UnboundKey::new(&AES_256_GCM, hash.as_bytes()).expect("a hash is 256 bits long");
+fn cipher(key: &[u8; 32]) -> (LessSafeKey, Nonce) {
+    let key = UnboundKey::new(&AES_256_GCM, key).expect("a hash is 256 bits long");
     (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
 }
 
 /// Rounds up so that only the five highest bits of a length show, which adds a sixteenth at most.
-fn padded_length(length: usize) -> usize {
+pub(crate) fn padded_length(length: usize) -> usize {
     length.next_multiple_of((length.next_power_of_two() / 32).max(LEAST_PADDED_BYTES))
 }
 
@@ -89,7 +109,7 @@ mod tests {
 
     #[test]
     fn only_the_same_key_and_part_open_unaltered_bytes() {
-        let mut sealed = seal(&[1; 32], Part::Body, b"the tide", &mut Entropy::new(&[0; 32]));
+        let mut sealed = seal(&[1; 32], Part::Body, b"the tide", Entropy::new(&[0; 32]).array());
         assert_eq!(open(&[1; 32], Part::Body, &sealed).as_deref(), Some(&b"the tide"[..]));
         assert_eq!(open(&[2; 32], Part::Body, &sealed), None);
         assert_eq!(open(&[1; 32], Part::Label, &sealed), None);
@@ -100,8 +120,8 @@ mod tests {
     #[test]
     fn short_texts_seal_to_one_length_and_never_to_the_same_bytes() {
         let entropy = &mut Entropy::new(&[0; 32]);
-        let [one, again, long] =
-            [&b"a"[..], b"a", &[b'a'; 200]].map(|it| seal(&[1; 32], Part::Body, it, entropy));
+        let [one, again, long] = [&b"a"[..], b"a", &[b'a'; 200]]
+            .map(|it| seal(&[1; 32], Part::Body, it, entropy.array()));
         assert_eq!(one.len(), long.len());
         assert_ne!(one[SALT_BYTES..], again[SALT_BYTES..]);
     }

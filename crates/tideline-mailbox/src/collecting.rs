@@ -1,10 +1,10 @@
 //! Taking in one parcel: admitting its pack at its poster's expense, and noting what its label says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Digest, Key, OpId, Permissions,
-    graph::Name,
+    graph::{Cut, Name},
     rule::{Removal, Standing},
 };
 use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
@@ -12,11 +12,12 @@ use tideline_sync::{Access, Disk, Millis, Rejection, Replica};
 use crate::{
     Mailbox, VisitError,
     coverage::{Addition, Question, Recipient},
+    duty::Carrier,
     gap::Answer,
     label::{Label, Report, Served},
     limits, long_work,
     mailbox::colleagues,
-    removals,
+    own_work, removals,
     sealer::{Body, BodyKey, Received, Unsealed},
     shortage::Shortage,
     wire::Serial,
@@ -31,18 +32,71 @@ pub(crate) struct Collector<'a, D> {
 }
 
 impl<D: Disk> Collector<'_, D> {
-    /// The body of a parcel, if that must be fetched before the parcel can be taken.
-    pub fn wanted_body(&self, parcel: &Received) -> Option<BodyKey> {
-        let contents = parcel.contents.as_ref().filter(|_| !self.passes_over(parcel))?;
-        let Body::Absent(key) = contents.body else { return None };
-        let is_wanted = match &contents.label {
-            Label::Notices { removals, .. } => !self.knows(removals),
-            Label::Pack { served, ends, .. } => {
-                self.serves_user(parcel.poster, served, contents) && !self.lacking(ends).is_empty()
-            }
-            Label::Copy { .. } | Label::Report(_) => false,
+    /// The body of a parcel or its parts, if the first must be fetched before the parcel can be taken.
+    pub fn wanted_bodies(&self, parcel: &Received) -> Vec<BodyKey> {
+        let Some(contents) = parcel.contents.as_ref().filter(|_| !self.passes_over(parcel)) else {
+            return Vec::new();
         };
-        is_wanted.then_some(key)
+        let absent = contents.body.pieces().into_iter().map_while(|it| match it {
+            Body::Absent(key) => Some(*key),
+            _ => None,
+        });
+        let absent = Vec::from_iter(absent);
+        let is_wanted = !absent.is_empty()
+            && match &contents.label {
+                Label::Notices { removals, .. } => !self.knows(removals),
+                Label::Bare { removals } => self.knows(removals) && !self.has_applied(removals),
+                Label::Pack { served, .. } => {
+                    self.serves_user(parcel.poster, served, contents) && self.brings_news(parcel)
+                }
+                Label::Copy { .. } | Label::Report(_) => false,
+            };
+        if is_wanted { absent } else { Vec::new() }
+    }
+
+    /// Readies a parcel whose parts are wanted, by passing over those that an interrupted visit has taken. Only a newcomer to
+    /// the mailbox follows parts, and only of a few parcels, whose serials are kept in `followed`.
+    pub fn begin_parts(&self, parcel: &mut Received, followed: &mut BTreeSet<Serial>) {
+        if !parcel.has_parts() || self.wanted_bodies(parcel).is_empty() {
+            return;
+        }
+        followed.insert(parcel.serial);
+        let Some(Unsealed { body, .. }) = &mut parcel.contents else { return };
+        match body {
+            Body::Parts(parts)
+                if !self.mailbox.own_work.has_begun()
+                    && followed.len() <= limits::FOLLOWED_SHELVES =>
+            {
+                let held = self.replica.dossier().graph().end().0;
+                let taken = parts.iter().position(|it| it.0 == held).map_or(0, |it| it + 1);
+                parts.drain(..taken.min(parts.len() - 1));
+            }
+            _ => *body = Body::Bad,
+        }
+    }
+
+    /// Takes the next part of a parcel, and says whether it did. The last, or one that fails, is left as the parcel's body.
+    pub fn take_part(&mut self, parcel: &mut Received) -> bool {
+        let (poster, may_take) =
+            (parcel.poster, self.needs_pack(parcel) && !self.lacks_removals(parcel));
+        let Some(Unsealed { body, .. }) = &mut parcel.contents else { return false };
+        let Body::Parts(parts) = body else { return false };
+        let Some((_, mut part)) = parts.pop_front().filter(|_| may_take) else { return false };
+        part.unpack(self.replica.dossier().id());
+        let (is_start, is_source) = self.source(poster);
+        let is_taken = matches!(&part, Body::Checked(frame) if !parts.is_empty()
+            && self.replica.take_posted_pack(poster, frame, true, is_source, self.now).is_ok());
+        match is_taken {
+            true => self.mailbox.sources.extend(is_start.then_some(poster)),
+            false => *body = part,
+        }
+        is_taken
+    }
+
+    /// Whether the copy is empty, and whether a poster is trusted with the rest of it.
+    fn source(&self, poster: Key) -> (bool, bool) {
+        let is_start = self.replica.dossier().graph().ledger().is_empty();
+        (is_start, is_start || self.mailbox.sources.contains(&poster))
     }
 
     /// Has the mailbox shun a finally removed poster who has cost more than their share, given the
@@ -75,13 +129,21 @@ impl<D: Disk> Collector<'_, D> {
     }
 
     /// Whether a parcel is a pack whose label names an operation that is not here.
-    pub fn brings_news(&self, Received { contents, .. }: &Received) -> bool {
-        matches!(contents, Some(Unsealed { label: Label::Pack { ends, .. }, .. })
-            if !self.lacking(ends).is_empty())
+    pub fn brings_news(&self, parcel: &Received) -> bool {
+        let graph = self.replica.dossier().graph();
+        parcel.holds_pack()
+            && parcel.contents.as_ref().is_some_and(|it| it.held_ends(graph).is_none())
     }
 
     fn passes_over(&self, parcel: &Received) -> bool {
         self.mailbox.shuns(self.replica, parcel.poster) && !self.mailbox.spared.wants(parcel.ends())
+    }
+
+    /// Checks the bodies of notices that were passed over as known, and are not.
+    pub fn unpack_notices<'p>(&self, parcels: impl Iterator<Item = &'p mut Received>) {
+        for parcel in parcels.filter(|it| it.holds_notices() && self.lacks_removals(it)) {
+            parcel.contents.iter_mut().for_each(|it| it.body.unpack(self.replica.dossier().id()));
+        }
     }
 
     /// Holds the notices in some parcels, as far as their past is here, and says whether any was new.
@@ -115,23 +177,44 @@ impl<D: Disk> Collector<'_, D> {
     ) -> usize {
         let ready = |parcel: &'p Received| {
             let Unsealed { label, body, .. } = parcel.contents.as_ref()?;
-            let (Label::Pack { ends, removals, is_needed: true, .. }, Body::Checked(frame)) =
+            let (Label::Pack { removals, is_needed: true, .. }, Body::Checked(frame)) =
                 (label, body)
             else {
                 return None;
             };
-            (self.knows(removals) && !self.lacking(ends).is_empty())
-                .then_some((parcel.poster, frame))
+            (self.knows(removals) && self.brings_news(parcel)).then_some((parcel.poster, frame))
         };
         let packs = parcels.filter(|parcel| parcel.holds_pack()).take(limits::JOINED_PACKS);
         let packs = Vec::from_iter(packs.map_while(ready));
         self.replica.take_posted_together(packs, self.now)
     }
 
+    /// Takes a member's needed pack, and notes nothing of its label. Says whether that pack is now here.
+    pub fn take_ahead(&mut self, mut parcel: Received) -> bool {
+        let may_take = self.replica.is_complete()
+            && !self.replica.is_damaged()
+            && self.is_member(parcel.poster)
+            && !self.lacks_removals(&parcel);
+        if !may_take || !self.brings_news(&parcel) {
+            return may_take;
+        }
+        let Some(Unsealed { label: Label::Pack { is_needed: true, .. }, body, .. }) =
+            &mut parcel.contents
+        else {
+            return false;
+        };
+        body.unpack(self.replica.dossier().id());
+        matches!(body, Body::Checked(frame)
+            if self.replica.take_posted_pack(parcel.poster, frame, true, false, self.now).is_ok())
+    }
+
     /// Whether a parcel is a pack that may be taken only thanks to a notice.
     pub fn rests_on_notices(&self, parcel: &Received) -> bool {
-        let applied = self.replica.dossier().graph().ledger();
-        parcel.holds_pack() && named_removals(parcel).iter().any(|&id| applied.find(id).is_none())
+        parcel.holds_pack() && !self.has_applied(named_removals(parcel))
+    }
+
+    fn has_applied(&self, removals: &[OpId]) -> bool {
+        removals.iter().all(|&id| self.replica.dossier().graph().ledger().find(id).is_some())
     }
 
     /// Takes a parcel, and says whether it shows the first copy to be whole.
@@ -145,6 +228,11 @@ impl<D: Disk> Collector<'_, D> {
             self.mailbox.posted_keys.insert(0, contents.key);
             self.mailbox.posted_keys.truncate(limits::POSTED_KEYS);
         }
+        // Such a parcel is taken out of its turn.
+        if self.is_member(poster) && !parcel.holds_bare() {
+            let (old, goes_on) = (self.mailbox.carrier, contents.grounds.goes_on);
+            self.mailbox.carrier = Carrier::after(old, poster, goes_on, self.now_s);
+        }
         let mut is_whole = false;
         match &contents.label {
             Label::Notices { .. } if matches!(contents.body, Body::Bad) => {
@@ -155,7 +243,16 @@ impl<D: Disk> Collector<'_, D> {
                 self.mailbox.repair.doubt(poster)
             }
             Label::Notices { .. } => {}
-            Label::Pack { served, ends, removals, is_needed } => {
+            Label::Bare { .. } => {
+                if let Body::Checked(frame) = &contents.body {
+                    self.replica.take_posted_notices([frame], &[], self.now);
+                }
+            }
+            Label::Pack { served, ends, removals, is_needed, .. } => {
+                if poster == self.replica.owner() {
+                    let graph = self.replica.dossier().graph();
+                    self.mailbox.shelf.note_pack(graph, ends, contents.as_part, self.now_s);
+                }
                 let is_served = self.serves_user(poster, served, contents);
                 let body = if self.knows(removals) { &contents.body } else { &Body::Bad };
                 let is_needed = *is_needed || is_served && self.replica.has_lost_work_like(ends);
@@ -192,25 +289,26 @@ impl<D: Disk> Collector<'_, D> {
 
     fn take_pack(
         &mut self,
-        &Received { poster, serial, .. }: &Received,
+        parcel @ &Received { poster, serial, .. }: &Received,
         body: &Body,
         ends: &[Name],
         (is_needed, is_served): (bool, bool),
     ) -> Result<(), VisitError> {
-        if self.lacking(ends).is_empty() || self.mailbox.shuns(self.replica, poster) {
+        if !self.brings_news(parcel) || self.mailbox.shuns(self.replica, poster) {
             return Ok(());
         }
-        let is_start = self.replica.dossier().graph().ledger().is_empty();
-        let is_source = is_start || self.mailbox.sources.contains(&poster);
+        let (is_start, is_source) = self.source(poster);
         let is_relied_on = is_served && self.is_member(poster);
         let outcome = match body {
             Body::Checked(frame) => {
                 let is_needed = is_needed || is_relied_on && self.mailbox.spared.is_wanted;
                 self.replica.take_posted_pack(poster, frame, is_needed, is_source, self.now)
             }
-            Body::Absent(_) | Body::Packed(_) | Body::Bad => Err(Rejection::Unusable),
+            Body::Absent(_) | Body::Packed(_) | Body::Parts(_) | Body::Bad => {
+                Err(Rejection::Unusable)
+            }
         };
-        let lacking = self.lacking(ends);
+        let lacking = if self.brings_news(parcel) { self.lacking(ends) } else { Vec::new() };
         let links = match (body, outcome) {
             (Body::Checked(frame), Err(_)) => self.lacking(&frame.linked_edits()),
             _ => Vec::new(),
@@ -292,8 +390,10 @@ impl<D: Disk> Collector<'_, D> {
             mailbox.lost_work.note_report(poster, &report.lost);
             mailbox.outsiders_served_at = None;
             // The hub may have spoilt their wrap, and would go on handing it out.
-            mailbox.generation =
-                mailbox.generation.wrapping_add(report.doubts.contains(&me).into());
+            if report.doubts.contains(&me) {
+                mailbox.generation = mailbox.generation.wrapping_add(1);
+                mailbox.shelf = Default::default();
+            }
         }
     }
 
@@ -307,7 +407,7 @@ impl<D: Disk> Collector<'_, D> {
             Label::Notices { served, removals } => (served, &[][..], Some(removals)),
             Label::Pack { served, ends, .. } => (served, &ends[..], None),
             Label::Copy { served, tips, .. } => (served, &tips[..], None),
-            Label::Report(_) => return,
+            Label::Bare { .. } | Label::Report(_) => return,
         };
         let question = match *label {
             Label::Copy { is_gapless, .. } if is_gapless || poster == me => {
@@ -315,26 +415,34 @@ impl<D: Disk> Collector<'_, D> {
             }
             _ => Question::Open,
         };
-        let held = Vec::from_iter(ends.iter().filter_map(|name| graph.locate(name)));
+        let all = contents.held_ends(graph);
+        let some = || ends.iter().filter_map(|name| graph.locate(name)).collect();
+        let held = all.map_or_else(some, <[_]>::to_vec);
         if poster == me && matches!(label, Label::Pack { .. }) {
             self.mailbox.left_ends.extend(ends);
             self.mailbox.own_work.note_left(graph, me, held.iter().copied());
         }
+        let held = graph.cut_of(held);
+        let operations = match poster == me {
+            true => held.clone(),
+            false => self.mailbox.own_work.without_new(graph, me, held.clone()),
+        };
         let mut addition = Addition {
-            ends: match poster == me {
-                true => held.clone(),
-                false => self.mailbox.own_work.without_new(graph, me, &held),
-            },
+            branches: operations.branches().collect(),
+            operations,
             has_copy: matches!(label, Label::Copy { .. }),
             question,
             told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
         };
         let is_other = |key: &Key| *key != me && roster.standing(*key).is_some();
-        let excluded = long_work::excluded_among(self.replica, ends);
+        let is_all_needed = all.is_some() && self.replica.essentials().covers(&held);
+        let excluded =
+            long_work::excluded_among(self.replica, if is_all_needed { &[] } else { ends });
         let Mailbox { coverage, lost_work, long_work, outsiders_served_at, .. } =
             &mut *self.mailbox;
         let own =
-            Vec::from_iter(addition.ends.iter().copied().filter(|&it| graph.author(it) == me));
+            own_work::branches(graph, me).filter_map(|it| addition.operations.last(graph, it));
+        let own = Vec::from_iter(own);
         if let Some(told) = addition.told
             && (is_member || poster == me)
             && colleagues(self.replica).all(|key| audience.position(key).is_some())
@@ -344,6 +452,7 @@ impl<D: Disk> Collector<'_, D> {
         // The user's own parcels always count, or a repair would be posted for ever.
         if (is_member || poster == me) && coverage.is_standing(serial, grounds) {
             let reached = Vec::from_iter(grounds.reached.keys(audience));
+            let mut floor = None::<Cut>;
             for key in served
                 .keys(audience)
                 .filter(|&key| is_other(&key) || key != me && ledger.names(key))
@@ -360,20 +469,24 @@ impl<D: Disk> Collector<'_, D> {
                 // Only the user can answer for a parcel of hers that has failed them.
                 let is_for_user = poster != me && recipient.doubts.contains(&me);
                 addition.question = if is_for_user { Question::Open } else { question };
-                recipient.addressed.add(graph, &addition);
+                let before = &recipient.reachable.operations;
+                floor.get_or_insert_with(|| before.clone()).intersect(before);
+                recipient.addressed.add(&addition);
                 recipient.has_had_copy |= addition.has_copy;
                 if reached.binary_search(&key).is_ok() {
                     let is_new = |&op: &_| !recipient.reachable.operations.contains(graph, op);
                     if poster != me && own.iter().any(is_new) {
                         recipient.stand_in = Some(poster);
                     }
-                    recipient.reachable.add(graph, &addition);
+                    recipient.reachable.add(&addition);
                 }
-                coverage.rely_on((poster != me).then_some(poster), serial, grounds);
                 if let Some(removals) = told.filter(|_| poster == me && roster.role(key).is_some())
                 {
                     coverage.announced_by_user.clone_from(removals);
                 }
+            }
+            if let Some(floor) = floor {
+                coverage.rely_on((poster != me).then_some(poster), serial, grounds, floor);
             }
         }
         if is_other(&poster) {
@@ -382,9 +495,10 @@ impl<D: Disk> Collector<'_, D> {
             // A former member who posts must be told their standing, however long ago they left.
             outsiders_served_at.take_if(|_| !recipient.has_addressed_user);
             (recipient.has_addressed_user, addition.has_copy) = (true, true);
-            (addition.ends, addition.question) = (held, question);
+            addition.branches = held.branches().collect();
+            (addition.operations, addition.question) = (held, question);
             let Recipient { reported, reachable, addressed, .. } = recipient;
-            [reported, reachable, addressed].into_iter().for_each(|it| it.add(graph, &addition));
+            [reported, reachable, addressed].into_iter().for_each(|it| it.add(&addition));
         }
     }
 

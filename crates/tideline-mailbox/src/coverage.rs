@@ -10,18 +10,20 @@
 //! 4. It counts only while its poster is a member.
 //! 5. It does not count for [the user's new work](crate::own_work), unless it is hers.
 //!
-//! When a rule fails, coverage goes back to the recipient's own word. The difference then looks as
-//! if it had never been left, and is posted like any other: that is the only repair.
+//! When a rule fails, coverage goes back to the recipient's own word, or for the fourth, to what it was before that
+//! poster's first label. The difference then looks as if it had never been left, and is posted like any other: that is
+//! the only repair.
 
 use std::collections::BTreeMap;
 
 use tideline_core::{
-    Key, Malformed, Op, OpId,
+    Key, Malformed, OpId,
     codec::{Put, Reader},
-    graph::{Cut, Graph, Name},
+    graph::{BranchId, Cut, Graph, Name},
 };
 
 use crate::{
+    differences::{CutReader, CutWriter},
     label::{Grounds, Report, encode_keys},
     limits,
     wire::Serial,
@@ -60,7 +62,9 @@ impl Question {
 
 /// What one parcel adds to a [`Holding`].
 pub(crate) struct Addition {
-    pub ends: Vec<Op>,
+    pub operations: Cut,
+    /// The branches that those are on. Most parcels have one author's work, and hundreds of recipients.
+    pub branches: Vec<BranchId>,
     pub has_copy: bool,
     pub told: Option<[u8; 32]>,
     /// The most that it leaves of their question.
@@ -68,8 +72,8 @@ pub(crate) struct Addition {
 }
 
 impl Holding {
-    pub fn add(&mut self, graph: &Graph, addition: &Addition) {
-        addition.ends.iter().for_each(|&end| self.operations.insert(graph, end));
+    pub fn add(&mut self, addition: &Addition) {
+        self.operations.merge_sparse(&addition.operations, &addition.branches);
         self.has_copy |= addition.has_copy;
         self.told = addition.told.unwrap_or(self.told);
         self.question = self.question.min(addition.question);
@@ -112,6 +116,25 @@ impl Recipient {
         (self.reachable, self.addressed) = (self.reported.clone(), self.reported.clone());
         self.stand_in = None;
     }
+
+    /// The same, but for what they can collect within `floor`.
+    fn withdraw_above(&mut self, floor: &Cut) {
+        let (mut sound, stand_in) = (std::mem::take(&mut self.reachable.operations), self.stand_in);
+        sound.intersect(floor);
+        self.withdraw();
+        self.reachable.operations.merge(&sound);
+        self.addressed.operations.merge(&sound);
+        self.stand_in = stand_in.filter(|_| !self.reported.operations.covers(&sound));
+    }
+}
+
+/// What rests on one colleague's labels.
+#[derive(Clone, Debug)]
+struct Reliance {
+    /// The latest of those parcels.
+    serial: Serial,
+    /// What everyone for whom they have counted could collect without them.
+    floor: Cut,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -121,8 +144,8 @@ pub(crate) struct Coverage {
     pub lost_through: Serial,
     /// The earliest parcel on which anything beyond the recipients' own word rests.
     pub rests_on: Option<Serial>,
-    /// The colleagues whose labels have counted for others, each with the latest of those parcels.
-    pub relied_on: BTreeMap<Key, Serial>,
+    /// The colleagues whose labels have counted for others.
+    relied_on: BTreeMap<Key, Reliance>,
     /// What the user's own latest parcel of notices made known to the members.
     pub announced_by_user: Vec<OpId>,
     /// The latest parcel of notices for all the members, with the digest of what it made known.
@@ -190,40 +213,50 @@ impl Coverage {
         self.stated.is_some_and(|(serial, told)| serial > self.lost_through && told == digest)
     }
 
-    /// Notes that the label of this parcel has counted for someone.
-    pub fn rely_on(&mut self, colleague: Option<Key>, serial: Serial, grounds: &Grounds) {
+    /// Notes that the label of this parcel has counted for some, who could all collect `floor` before.
+    pub fn rely_on(
+        &mut self,
+        colleague: Option<Key>,
+        serial: Serial,
+        grounds: &Grounds,
+        mut floor: Cut,
+    ) {
         let earliest = serial.min(grounds.rests_on);
         self.rests_on = Some(self.rests_on.map_or(earliest, |it| it.min(earliest)));
-        self.relied_on.extend(colleague.map(|key| (key, serial)));
+        if let Some(key) = colleague {
+            self.relied_on.get(&key).inspect(|it| floor.intersect(&it.floor));
+            self.relied_on.insert(key, Reliance { serial, floor });
+        }
     }
 
     /// The latest parcel that was relied on and whose poster is no longer a member, or 0.
     pub fn last_from_former_member(&self, is_member: impl Fn(Key) -> bool) -> Serial {
         let former = self.relied_on.iter().filter(|&(&key, _)| !is_member(key));
-        former.map(|(_, &serial)| serial).max().unwrap_or(0)
+        former.map(|(_, it)| it.serial).max().unwrap_or(0)
     }
 
     /// Takes back what rests on the word of those who are no longer members.
     pub fn withdraw_former_members(&mut self, is_member: impl Fn(Key) -> bool) {
-        let last = self.last_from_former_member(&is_member);
-        let affected = self.recipients.values_mut().filter(|it| it.reported_at < last);
-        affected.for_each(Recipient::withdraw);
-        self.relied_on.retain(|&key, _| is_member(key));
+        for (key, Reliance { serial, floor }) in
+            self.relied_on.extract_if(.., |&key, _| !is_member(key))
+        {
+            for recipient in self.recipients.values_mut().filter(|it| it.reported_at < serial) {
+                recipient.withdraw_above(&floor);
+                recipient.stand_in.take_if(|it| *it == key);
+            }
+        }
     }
 
-    /// Appends the encoding. Most recipients are covered alike, so each distinct cut is named once.
+    /// Appends the encoding. In the order of their reports, each recipient is covered nearly as the last is.
     pub fn encode(&self, graph: &Graph, out: &mut Vec<u8>) {
-        let mut cuts = Vec::<&Cut>::new();
-        out.put_list(&Vec::from_iter(&self.recipients), |&(key, recipient), out| {
+        let mut writers: [CutWriter; 3] = Default::default();
+        let mut recipients = Vec::from_iter(&self.recipients);
+        recipients.sort_by_key(|(_, it)| it.reported_at);
+        out.put_list(&recipients, |&(key, recipient), out| {
             out.put(&key.0);
-            for holding in [&recipient.reported, &recipient.reachable, &recipient.addressed] {
-                let own = &holding.operations;
-                let index = cuts.iter().position(|cut| cut.covers(own) && own.covers(cut));
-                out.put_count(index.unwrap_or(cuts.len()));
-                if index.is_none() {
-                    cuts.push(own);
-                    out.put_list(&own.tips(graph), |&tip, out| graph.name(tip).encode(out));
-                }
+            let holdings = [&recipient.reported, &recipient.reachable, &recipient.addressed];
+            for (holding, writer) in holdings.into_iter().zip(&mut writers) {
+                writer.put(graph, &holding.operations, out);
                 out.put_byte(u8::from(holding.has_copy) | (holding.question as u8) << 1);
                 out.put(&holding.told);
             }
@@ -234,26 +267,29 @@ impl Coverage {
         });
         out.put_number(self.lost_through);
         out.put_option(self.rests_on, |serial, out| out.put_number(serial));
-        out.put_list(&Vec::from_iter(&self.relied_on), |&(key, &serial), out| {
+        let (mut relied_on, mut writer) = (Vec::from_iter(&self.relied_on), CutWriter::default());
+        relied_on.sort_by_cached_key(|(_, it)| it.floor.count(graph));
+        out.put_list(&relied_on, |&(key, reliance), out| {
             out.put(&key.0);
-            out.put_number(serial);
+            out.put_number(reliance.serial);
+            writer.put(graph, &reliance.floor, out);
         });
         out.put_list(&self.announced_by_user, |id, out| out.put(&id.0));
     }
 
-    /// Reads what [`Coverage::encode`] wrote. An operation that is no longer here is not covered.
-    pub fn decode(graph: &Graph, from: &mut Reader) -> Result<Self, Malformed> {
-        let mut cuts = Vec::new();
-        let mut holding = |from: &mut Reader| {
-            let index = from.count(cuts.len(), WHAT)?;
-            if index == cuts.len() {
-                let names = from.list(usize::MAX, WHAT, Name::decode)?;
-                let (placed, unplaced): (Vec<_>, Vec<_>) =
-                    names.iter().map(|it| (*it, graph.locate(it))).partition(|it| it.1.is_some());
-                let cut = graph.cut_of(placed.into_iter().filter_map(|it| it.1));
-                cuts.push((cut, Vec::from_iter(unplaced.into_iter().map(|it| it.0))));
-            }
-            let (operations, unplaced) = cuts[index].clone();
+    /// Reads what [`Coverage::encode`] wrote, or unless it `has_differences`, what an older program did. An
+    /// operation that is no longer here is not covered.
+    pub fn decode(
+        graph: &Graph,
+        has_differences: bool,
+        from: &mut Reader,
+    ) -> Result<Self, Malformed> {
+        let (mut readers, mut cuts) = (<[CutReader; 3]>::default(), Vec::new());
+        let mut holding = |nth: usize, from: &mut Reader| {
+            let (operations, unplaced) = match has_differences {
+                true => readers[nth].next(graph, from)?,
+                false => decode_numbered_cut(graph, &mut cuts, from)?,
+            };
             let (flags, told) = (from.byte()?, from.array()?);
             let question = match flags >> 1 {
                 0 => Question::Settled,
@@ -265,12 +301,12 @@ impl Coverage {
         };
         let recipients = from.list(usize::MAX, WHAT, |from| {
             let key = Key::decode(from)?;
-            let ((reported, _), (reachable, unplaced)) = (holding(from)?, holding(from)?);
+            let ((reported, _), (reachable, unplaced)) = (holding(0, from)?, holding(1, from)?);
             let recipient = Recipient {
                 reported,
                 reachable,
                 unplaced,
-                addressed: holding(from)?.0,
+                addressed: holding(2, from)?.0,
                 reported_at: from.number()?,
                 has_addressed_user: from.flag()?,
                 has_had_copy: from.flag()?,
@@ -280,7 +316,12 @@ impl Coverage {
             };
             Ok::<_, Malformed>((key, recipient))
         })?;
-        let relied = |from: &mut Reader| Ok::<_, Malformed>((Key::decode(from)?, from.number()?));
+        let mut floors = CutReader::default();
+        let relied = |from: &mut Reader| {
+            let (key, serial) = (Key::decode(from)?, from.number()?);
+            let floor = if has_differences { floors.next(graph, from)?.0 } else { Cut::default() };
+            Ok::<_, Malformed>((key, Reliance { serial, floor }))
+        };
         Ok(Self {
             recipients: recipients.into_iter().collect(),
             lost_through: from.number()?,
@@ -309,4 +350,20 @@ impl Coverage {
         self.stated = from.option(|from| Ok::<_, Malformed>((from.number()?, from.array()?)))?;
         Ok(())
     }
+}
+
+/// Reads a cut of an older record, which names each distinct one in full, and after that by its number.
+fn decode_numbered_cut(
+    graph: &Graph,
+    cuts: &mut Vec<(Cut, Vec<Name>)>,
+    from: &mut Reader,
+) -> Result<(Cut, Vec<Name>), Malformed> {
+    let index = from.count(cuts.len(), WHAT)?;
+    if index == cuts.len() {
+        let mut names = from.list(usize::MAX, WHAT, Name::decode)?;
+        let cut = graph.cut_of(names.iter().filter_map(|it| graph.locate(it)));
+        names.retain(|it| graph.locate(it).is_none());
+        cuts.push((cut, names));
+    }
+    Ok(cuts[index].clone())
 }

@@ -11,13 +11,13 @@ use tideline_core::{
     Key, Malformed,
     codec::{Put, Reader},
 };
-use tideline_sync::{Access, Disk, Replica};
+use tideline_sync::{Access, Disk, Millis, Replica};
 
 use crate::{
     label::encode_keys,
     limits,
     loss::Loss,
-    mailbox::colleagues,
+    mailbox::colleagues_in_use,
     slip::Slip,
     wire::{Page, Serial},
 };
@@ -89,6 +89,21 @@ impl Gap {
             || self.unreadable_of_members(replica).next().is_some()
     }
 
+    /// Whether word of a removal was among the parcels that are gone, and the copy has yet to listen for that.
+    pub fn must_listen<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        replica.is_complete()
+            && self.loss.as_ref().is_some_and(|it| !it.has_listened && it.lacks_removal(replica))
+    }
+
+    /// Has it do so, once all that is left has been read. Any member can name a removal that never was,
+    /// so the copy waits only as a restored one does, and only once for each loss.
+    pub fn listen_if_due<D: Disk>(&mut self, replica: &mut Replica<D>, now: Millis) {
+        if self.must_listen(replica) {
+            self.loss.iter_mut().for_each(|it| it.has_listened = true);
+            replica.note_missed_removal(now);
+        }
+    }
+
     /// The last of those parcels that are gone, and each member's last that is unreadable.
     pub fn missed<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = Serial> {
         let lost = self.loss.iter().filter(|it| it.is_open(replica)).map(|it| it.through);
@@ -97,6 +112,11 @@ impl Gap {
 
     fn unreadable_of_members<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = Serial> {
         self.unreadable.iter().filter(|it| replica.access(*it.0) == Access::Member).map(|it| *it.1)
+    }
+
+    /// Whether any colleague may have left the hub for good.
+    pub fn doubts_hub(&self) -> bool {
+        self.doubt.is_some()
     }
 
     /// Whether a colleague may have left the hub for good.
@@ -126,6 +146,7 @@ impl Gap {
         for (poster, Slip { ends, removals }) in slips {
             // A slip that was posted since a wipe does not name what an earlier one did.
             let slip = loss.slips.entry(poster).or_default();
+            loss.has_listened &= removals.iter().all(|it| slip.removals.contains(it));
             extend(&mut slip.ends, ends, limits::NAMES);
             extend(&mut slip.removals, removals, limits::REMOVALS);
         }
@@ -180,7 +201,7 @@ impl Gap {
     /// has been made good. Says whether their answers ended the doubt.
     pub fn review<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
         let are_all =
-            |answered: &BTreeSet<Key>| colleagues(replica).all(|it| answered.contains(&it));
+            |answered: &BTreeSet<Key>| colleagues_in_use(replica).all(|it| answered.contains(&it));
         // A damaged copy may lack the grant of a slip's poster, or may lose again what it holds.
         self.loss
             .take_if(|it| are_all(&it.answered) || !replica.is_damaged() && !it.is_open(replica));

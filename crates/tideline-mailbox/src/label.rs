@@ -9,11 +9,14 @@ use tideline_core::{
 use crate::{
     limits,
     lost_work::decode_lost_tips,
+    shelf::Part,
     wire::{Audience, Serial},
 };
 
 /// The byte before the [`Grounds`], with which a label begins. Those of older builds have none.
 const GROUNDS_TAG: u8 = 5;
+/// The same, in a post that goes on.
+const GOING_ON_TAG: u8 = 10;
 
 /// What a poster went by in saying whom a parcel serves, so that readers can tell if that still holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,6 +27,8 @@ pub(crate) struct Grounds {
     pub read_through: Serial,
     /// The earliest parcel that those served may need before this one.
     pub rests_on: Serial,
+    /// Whether its post is part of a backlog, of which more is to follow.
+    pub goes_on: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,9 +36,13 @@ pub(crate) enum Label {
     /// The body holds permission operations, ahead of their content. With the rest of its post, and
     /// what those served were left before, it makes these `removals` known.
     Notices { served: Served, removals: Vec<OpId> },
+    /// The body holds the operations that go bare with the next parcel's notices, of these `removals`. They are long, and
+    /// are needed only if no pack brings them.
+    Bare { removals: Vec<OpId> },
     /// The body is a pack, with these last operations. `is_needed` is false for excluded work.
     /// It may be taken only by someone who knows of the `removals`, which its poster has heeded.
-    Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool },
+    /// If it lists `parts`, it has no body of its own, and stands for [those](crate::shelf).
+    Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool, parts: Vec<Part> },
     /// There is no body. Whoever holds these tips has a complete copy, and those served should.
     /// It also answers whoever has a [gap](crate::gap), and says if its poster has missed nothing.
     Copy { served: Served, tips: Vec<Name>, is_gapless: bool },
@@ -89,8 +98,20 @@ pub(crate) fn encode_keys(keys: &[Key], out: &mut Vec<u8>) {
 }
 
 impl Label {
+    /// What it is called in a log.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Notices { .. } => "notices",
+            Self::Bare { .. } => "bare",
+            Self::Pack { .. } => "pack",
+            Self::Copy { .. } => "copy",
+            Self::Report(report) if report.has_gap => "question",
+            Self::Report(_) => "report",
+        }
+    }
+
     pub fn encode(&self, grounds: &Grounds) -> Vec<u8> {
-        let mut bytes = vec![GROUNDS_TAG];
+        let mut bytes = vec![if grounds.goes_on { GOING_ON_TAG } else { GROUNDS_TAG }];
         let out = &mut bytes;
         out.put_bytes(&grounds.reached.0);
         out.put_number(grounds.read_through);
@@ -101,12 +122,19 @@ impl Label {
                 out.put_bytes(&served.0);
                 out.put_list(removals, |id, out| out.put(&id.0));
             }
-            Self::Pack { served, ends, removals, is_needed } => {
-                out.put_byte(1);
+            Self::Bare { removals } => {
+                out.put_byte(12);
+                out.put_list(removals, |id, out| out.put(&id.0));
+            }
+            Self::Pack { served, ends, removals, is_needed, parts } => {
+                out.put_byte(if parts.is_empty() { 1 } else { 11 });
                 out.put_bytes(&served.0);
                 out.put_list(ends, Name::encode);
                 out.put_list(removals, |id, out| out.put(&id.0));
                 out.put_byte((*is_needed).into());
+                if !parts.is_empty() {
+                    out.put_list(parts, Part::encode);
+                }
             }
             Self::Copy { served, tips, is_gapless } => {
                 out.put_byte(if *is_gapless { 7 } else { 2 });
@@ -133,20 +161,21 @@ impl Label {
         };
         let removals = |from: &mut Reader| from.list(limits::REMOVALS, "a label", OpId::decode);
         let mut grounds = Grounds::default();
-        if bytes.first() == Some(&GROUNDS_TAG) {
-            from.byte()?;
+        if matches!(bytes.first(), Some(&(GROUNDS_TAG | GOING_ON_TAG))) {
             grounds = Grounds {
+                goes_on: from.byte()? == GOING_ON_TAG,
                 reached: served(from)?,
                 read_through: from.number()?,
                 rests_on: from.number()?,
             };
         }
         let label = match from.byte()? {
-            1 => Self::Pack {
+            kind @ (1 | 11) => Self::Pack {
                 served: served(from)?,
                 ends: decode_names(from)?,
                 removals: removals(from)?,
                 is_needed: from.flag()?,
+                parts: if kind == 1 { Vec::new() } else { Part::decode_list(from)? },
             },
             kind @ (2 | 7) => Self::Copy {
                 served: served(from)?,
@@ -164,6 +193,7 @@ impl Label {
             }),
             4 => Self::Notices { served: Served::default(), removals: removals(from)? },
             6 => Self::Notices { served: served(from)?, removals: removals(from)? },
+            12 => Self::Bare { removals: removals(from)? },
             _ => return Err(Malformed::Unknown("kind of parcel")),
         };
         reader.finish().map(|()| (label, grounds))

@@ -29,14 +29,27 @@ pub const PAGE_PARCELS: usize = 2048;
 pub const PAGE_SLIPS: usize = 2048;
 /// A page or a fetch ends with the parcel that takes it past this many bytes.
 pub const PAGE_BYTES: usize = 2 * MIB;
+/// A page also ends with the parcel that takes its audiences past so many people, however briefly they are spelled.
+pub const PAGE_PEOPLE: usize = 4 * MIB / 32;
+/// A returning laptop is sent a mailbox's whole backlog unasked if it has at most so many parcels. Each takes some 800 bytes
+/// besides its work, so more are better had from a colleague.
+pub const BACKLOG_PARCELS: usize = 64;
+/// The same for its bytes. More are probably somebody else's first copy.
+pub const BACKLOG_BYTES: usize = 768 * KIB;
 /// The most bytes of bodies in a page that may bring a removal. They take 2.6 s at 100 kbit/s.
 pub const ALARMED_BODIES_BYTES: usize = 32 * KIB;
+/// A page of urgent parcels alone ends with the one that takes it past this many bytes.
+pub const WORD_PAGE_BYTES: usize = 256 * KIB;
 /// On any other page, a body of at most this size comes with its label.
 pub const SMALL_BODY_BYTES: usize = 8 * KIB;
 /// Larger bodies come with their labels only if all of a page's together are no more than this.
 /// Otherwise they are probably somebody else's first copy.
 pub const INLINE_BODIES_BYTES: usize = 512 * KIB;
 
+/// Beyond this, notices that are sealed and padded would not come with their label, so what goes bare has a parcel of its own.
+pub(crate) const WORD_WITH_BARE_BYTES: usize = SMALL_BODY_BYTES - 512;
+/// A laptop whose partners have probably brought the same work asks for only so much of bodies with a page.
+pub(crate) const SPARING_BODIES_BYTES: u32 = 2 * KIB as u32;
 /// A post ends with the pack that takes it past this many bytes before compression. That is a few
 /// seconds of the field link, after which the poster looks again at what others have left.
 pub(crate) const POST_BYTES: usize = MIB;
@@ -44,6 +57,8 @@ pub(crate) const POST_BYTES: usize = MIB;
 pub(crate) const STRETCH_SIZE: u64 = 4 * MIB as u64;
 /// A parcel of notices ends with the one that takes it past this many bytes.
 pub(crate) const NOTICES_BYTES: usize = 256 * KIB;
+/// The same for the last such parcel of a post, which comes with its label, and for the one before.
+pub(crate) const NOTICE_TIERS_BYTES: [usize; 2] = [4 * KIB, 24 * KIB];
 /// The most parcels of notices for one audience in a post, which hold some 40,000 permission operations.
 pub(crate) const NOTICES_PARCELS: usize = 32;
 /// The most notices that members are left at once, which is well within any key's pace. A longer
@@ -66,6 +81,26 @@ pub(crate) const RESERVED_FROM_WORD_BYTES: u64 = QUOTA_BYTES / 16;
 pub(crate) const RESERVED_FROM_LOST_WORK_BYTES: u64 = QUOTA_BYTES / 4 * 3;
 /// The most, by size, of what nobody may need, such as someone else's excluded work, that is posted with what is needed.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
+/// A dossier with more members than this is a crowd, in which [chores](crate::duty) are shared out.
+pub(crate) const FEW_MEMBERS: usize = 8;
+/// In a crowd, more than this of others' work, by size, is a backlog, which only one member posts.
+pub(crate) const BACKLOG_SIZE: u64 = 64 * KIB as u64;
+/// The work of the pack with which she begins. Others may begin at the same moment, so it is a few kilobytes.
+pub(crate) const CLAIM_WORK: u64 = 64 * KIB as u64;
+/// She is left to it until she has posted nothing for this long, which is three posts at 100 kbit/s,
+pub const CARRIER_SILENCE_S: u32 = 90;
+/// or for this long in all.
+pub(crate) const CARRIER_BELIEVED_S: u32 = 900;
+/// A history of more than this size is [kept in mind](crate::shelf) for the next newcomer,
+pub(crate) const SHELVED_SIZE: u64 = 256 * KIB as u64;
+/// in at most this many parts,
+pub(crate) const SHELF_PARTS: usize = 768;
+/// and this many logs, for which a label then has room,
+pub(crate) const SHELF_NAMES: usize = 3000;
+/// and for this long, so that she has three weeks to collect it.
+pub(crate) const SHELF_S: u32 = 7 * 24 * 3600;
+/// A visit follows at most this many labels that list parts, since each costs its poster next to nothing.
+pub(crate) const FOLLOWED_SHELVES: usize = 4;
 /// How many of the latest people to be removed are told so, though they have never used the mailbox.
 pub(crate) const LATEST_REMOVED: usize = 8;
 /// A finally removed poster is shunned once a visit has collected this much from them that was of no
@@ -101,6 +136,8 @@ pub(crate) const JOINED_PACKS: usize = 128;
 pub(crate) const PARCELS_FOR_A_THREAD: usize = 16;
 /// A visit ends after this many posts that had room to spare, or it would last as long as the user types.
 pub(crate) const VISIT_POSTS: u32 = 4;
+/// After so many of its posts have yielded to colleagues', no more do, or a busy mailbox might never take one.
+pub(crate) const VISIT_YIELDS: u32 = 3;
 /// Packs are sealed on the word of a page that came at most this long ago. After a long fetch, or a wait
 /// for another hub, the mailbox is listed again first,
 pub(crate) const PAGE_BELIEVED_MS: tideline_sync::Millis = 1000;
@@ -146,3 +183,22 @@ pub const ROOM_PAUSE_S: u32 = 4;
 pub(crate) const QUOTA_PAUSE_S: u32 = 6 * 3600;
 /// The wait for a second visit after asking about a gap. A colleague who has just listed the hub answers sooner.
 pub(crate) const ANSWER_PAUSE_S: u32 = 3;
+
+/// The most files in one request about a locker.
+pub const LOCKER_FILES: usize = 1024;
+/// The most files in one page of a poster's inventory, or of what is wanted of her.
+pub const LOCKER_PAGE: usize = 32_768;
+/// The longest frame on a connection to a locker.
+pub const LOCKER_FRAME_BYTES: usize = 2 * MIB;
+/// The longest sealed segment of a file.
+pub const SEALED_SEGMENT_BYTES: usize = 288 * KIB;
+/// What a segment is charged at a hub besides its bytes.
+pub const SEGMENT_OVERHEAD_BYTES: u64 = 64;
+/// The most segments of which one proof is given.
+pub const PROVEN_SEGMENTS: u32 = 64;
+/// The most former members whom one caller has a locker refuse.
+pub const REFUSED: usize = 65_536;
+/// The most uploads of one file that are shown, each by another poster.
+pub const UPLOADS_SHOWN: usize = 16;
+/// A hub keeps a whole file for thirty days.
+pub const UPLOAD_LIFETIME_S: u32 = 30 * 24 * 3600;

@@ -16,7 +16,7 @@ use crate::{
     Mailbox,
     label::{decode_names, ends_beyond},
     limits,
-    mailbox::{audience, colleagues},
+    mailbox::{audience, colleagues_in_use},
 };
 
 /// What is known of such work in one mailbox.
@@ -158,7 +158,7 @@ impl Mailbox {
         let holds_all = |key| {
             long_work.holders.get(&key).is_some_and(|held| tips.iter().all(|it| held.contains(it)))
         };
-        !(tips.is_empty() || long_work.is_loaded || colleagues(replica).all(holds_all))
+        !(tips.is_empty() || long_work.is_loaded || colleagues_in_use(replica).all(holds_all))
             && replica.is_complete()
             && replica.sendable().is_none()
             && self.has_spare_room(room_bytes, now_s)

@@ -27,6 +27,8 @@ pub(crate) struct Loss {
     pub slips: BTreeMap<Key, Slip>,
     /// The colleagues who have answered.
     pub answered: BTreeSet<Key>,
+    /// Whether the copy has been made to listen for the removals that the slips name.
+    pub has_listened: bool,
 }
 
 impl Loss {
@@ -37,9 +39,13 @@ impl Loss {
 
     /// Whether that may be something that [`Loss::lacking`] does not name.
     pub fn lacks_more_than_names<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        self.is_unnamed || self.lacks_removal(replica)
+    }
+
+    /// Whether a slip names a removal of which not even word is here.
+    pub fn lacks_removal<D: Disk>(&self, replica: &Replica<D>) -> bool {
         let permissions = replica.dossier().permissions();
-        self.is_unnamed
-            || self.heeded(replica).any(|(_, it)| !removals::are_known(permissions, &it.removals))
+        self.heeded(replica).any(|(_, it)| !removals::are_known(permissions, &it.removals))
     }
 
     /// The operations that slips name and that are not here, each with its teller.
@@ -80,6 +86,7 @@ impl Loss {
             out.put_bytes(&slip.encode());
         });
         encode_keys(&Vec::from_iter(self.answered.iter().copied()), out);
+        out.put_byte(self.has_listened.into());
     }
 
     pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
@@ -92,6 +99,7 @@ impl Loss {
             is_unnamed: from.flag()?,
             slips: from.list(usize::MAX, WHAT, slip)?.into_iter().collect(),
             answered: from.list(usize::MAX, WHAT, Key::decode)?.into_iter().collect(),
+            has_listened: from.flag()?,
         })
     }
 }

@@ -21,6 +21,18 @@ impl OwnWork {
         });
     }
 
+    /// Whether a whole copy has read the mailbox.
+    pub fn has_begun(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Whether she has signed anything that is new.
+    pub fn has_new(&self, graph: &Graph, me: Key) -> bool {
+        let is_new =
+            |old: &Cut| branches(graph, me).any(|it| old.end(it) < graph.branch(it).seqs.end);
+        self.0.as_ref().is_some_and(is_new)
+    }
+
     /// Notes that she has left these operations, or that everyone holds them.
     pub fn note_left(&mut self, graph: &Graph, me: Key, ends: impl IntoIterator<Item = Op>) {
         let Some(old) = &mut self.0 else { return };
@@ -33,13 +45,9 @@ impl OwnWork {
     }
 
     /// The `ends` of a colleague's label, as far as they count for others.
-    pub fn without_new(&self, graph: &Graph, me: Key, ends: &[Op]) -> Vec<Op> {
-        let (own, mut others): (Vec<Op>, Vec<Op>) =
-            ends.iter().partition(|&&it| graph.author(it) == me);
-        let mut own = graph.cut_of(own);
-        self.0.iter().for_each(|old| own.intersect(old));
-        others.extend(own.tips(graph));
-        others
+    pub fn without_new(&self, graph: &Graph, me: Key, mut ends: Cut) -> Cut {
+        self.0.iter().for_each(|old| ends.intersect_on(&Vec::from_iter(branches(graph, me)), old));
+        ends
     }
 
     pub fn encode(&self, graph: &Graph, out: &mut Vec<u8>) {
@@ -55,7 +63,11 @@ impl OwnWork {
     }
 }
 
-fn branches(graph: &Graph, author: Key) -> impl Iterator<Item = tideline_core::graph::BranchId> {
+/// All the branches of someone's two logs.
+pub(crate) fn branches(
+    graph: &Graph,
+    author: Key,
+) -> impl Iterator<Item = tideline_core::graph::BranchId> {
     [Log::Edits, Log::Permissions]
         .into_iter()
         .flat_map(move |it| graph.branches_of(author, it))

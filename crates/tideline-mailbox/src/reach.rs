@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::LazyLock};
 use tideline_core::{Key, Log, Op, graph::Cut, rule::Entry};
 use tideline_sync::{Access, Disk, Replica};
 
-use crate::{Mailbox, coverage::Recipient, mailbox::colleagues, wire::Serial};
+use crate::{Mailbox, coverage::Recipient, mailbox::colleagues_in_use, wire::Serial};
 
 /// What one hub does for the other members.
 #[derive(Clone, Debug, Default)]
@@ -53,7 +53,9 @@ pub enum Shortfall {
     #[error("it has yet to be posted")]
     Unposted,
     /// The user's copy may lack a removal, and so sends nothing new.
-    #[error("this copy is damaged or was restored, and sends nothing new for now")]
+    #[error(
+        "this copy is damaged or was restored or has missed a removal, and sends nothing new for now"
+    )]
     Withheld,
     /// Nobody has told them that their copy is whole, and the user's has blocks that it cannot apply.
     #[error("this copy is damaged, and cannot tell them that what it has left is whole")]
@@ -108,7 +110,7 @@ impl Mailbox {
         let (mut reach, withdrawn) = (Reach::default(), self.last_withdrawn(replica));
         reach.receipt.held_at_s = Some(self.visited_at_s).filter(|&it| it > 0);
         // Half a first copy cannot tell who the members are, or check what labels say of the rest.
-        for key in colleagues(replica).filter(|_| replica.is_complete()) {
+        for key in self.addressees(replica).filter(|_| replica.is_complete()) {
             let doubt = match is_current {
                 true if self.gap.doubts(key) => Some(Shortfall::Deserted),
                 true => (!will_come(key)).then_some(Shortfall::UnknownHub),
@@ -128,7 +130,7 @@ impl Mailbox {
     /// The colleagues who have not been heard from here since the hub lost its disk, if it has.
     pub fn unheard_since_wipe<D: Disk>(&self, replica: &Replica<D>) -> Vec<Key> {
         let is_seen = |key: &Key| self.coverage.recipients.get(key).is_some_and(Recipient::is_seen);
-        colleagues(replica).filter(|key| self.was_wiped && !is_seen(key)).collect()
+        colleagues_in_use(replica).filter(|key| self.was_wiped && !is_seen(key)).collect()
     }
 
     /// Whether a member who comes here has an operation afterwards. Unless the last visit `is_current`,

@@ -52,6 +52,12 @@ impl Repair {
         self.reports.times > 0
     }
 
+    /// Whether a report is due anyway, or one has been posted within a day of this time.
+    pub fn is_report_near(&self, now_s: u32) -> bool {
+        self.reports.last_at_s == 1
+            || self.reports.last_at_s.abs_diff(now_s) < limits::REQUESTS_FORGOTTEN_S
+    }
+
     /// The hub has lost the reports, so that a first copy must be asked for again.
     pub fn forget_reports(&mut self) {
         self.reports.times = 0;

@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use iroh::endpoint::Incoming;
 
-use crate::{Key, hubs};
+use crate::{Ignores, Key, connection::socket_address, hubs};
 
 const AT: &str = "tideline/at/";
 const FOR: &[u8] = b"tideline/for/";
@@ -57,11 +57,15 @@ pub(crate) struct Addressee {
     pub quic: iroh::Endpoint,
     pub listen: SocketAddr,
     pub advertise: Option<SocketAddr>,
+    pub ignores: Ignores,
 }
 
 impl Addressee {
-    /// Whether this endpoint meets all the terms of a call.
+    /// Whether this endpoint meets all the terms of a call, and is not ignoring its source.
     pub fn is_meant_by(&self, call: &Incoming) -> bool {
+        if socket_address(&call.remote_addr().into()).is_some_and(|it| (self.ignores)(it)) {
+            return false;
+        }
         let protocols = call.decrypt().and_then(|packet| packet.alpns()).into_iter().flatten();
         let protocols = Vec::from_iter(protocols.map_while(Result::ok));
         let mut named = protocols.iter().filter_map(|it| named_address(it)).peekable();

@@ -1,6 +1,6 @@
 //! News that makes it worth dialling again.
 
-use std::{fmt::Display, sync::Arc, time::SystemTime};
+use std::{fmt::Display, sync::Arc};
 
 use futures_util::future::OptionFuture;
 use n0_watcher::Watcher;
@@ -18,7 +18,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Key, interfaces::Addresses, limits};
+use crate::{Key, interfaces::Addresses, limits, waking};
 
 /// Something that changes who can be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,12 +65,16 @@ pub(crate) async fn watch_network<F: Fn(Change), P: Fn()>(
     on_pause: P,
 ) -> impl Future<Output = ()> + use<F, P> {
     let alarm = Alarm::set().await;
-    let first = State::new().await;
+    // Reading the interfaces takes a millisecond or more, and the monitor has just done that.
+    let first = match &alarm.routes {
+        Some(monitor) => monitor.interface_state().get(),
+        None => State::new().await,
+    };
     addresses.send_replace(Addresses::of(&first));
     async move {
         tokio::join!(
-            watch_interfaces(alarm, first, addresses, &on_change),
-            watch_clock(&on_change, on_pause)
+            watch_interfaces(alarm, first, &addresses, &on_change),
+            watch_clock(&addresses, &on_change, on_pause)
         );
     }
 }
@@ -100,15 +104,20 @@ impl Alarm {
     }
 }
 
-/// A laptop may wake on a network that looks just like the last. Only the wall clock shows that
-/// it slept, since `Instant` stands still while the lid is closed.
-async fn watch_clock(on_change: impl Fn(Change), on_pause: impl Fn()) {
+/// A laptop may wake on a network that looks just like the last, so its `addresses` then count as new.
+async fn watch_clock(
+    addresses: &watch::Sender<Addresses>,
+    on_change: impl Fn(Change),
+    on_pause: impl Fn(),
+) {
+    let mut clock = waking::Watch::new();
     loop {
-        let before = SystemTime::now();
-        sleep(limits::NETWORK_REVIEW).await;
-        match before.elapsed() {
-            Ok(gap) if gap > limits::SLEEP_NOTICED => on_change(Change::Network),
-            Ok(gap) if gap > limits::PAUSE_NOTICED => on_pause(),
+        match clock.next_gap().await {
+            gap if gap >= limits::SLEEP_NOTICED => {
+                addresses.send_modify(|_| {});
+                on_change(Change::Network);
+            }
+            gap if gap > limits::PAUSE_NOTICED => on_pause(),
             _ => {}
         }
     }
@@ -117,7 +126,7 @@ async fn watch_clock(on_change: impl Fn(Change), on_pause: impl Fn()) {
 async fn watch_interfaces(
     alarm: Alarm,
     mut last: State,
-    addresses: watch::Sender<Addresses>,
+    addresses: &watch::Sender<Addresses>,
     on_change: impl Fn(Change),
 ) {
     let mut routes = alarm.routes.as_ref().map(Monitor::interface_state);

@@ -21,6 +21,8 @@ use noq_proto::{
     congestion::{Controller, ControllerFactory, Cubic, CubicConfig},
 };
 
+use crate::yielding::Yielding;
+
 /// A wait of this part of the shortest round trip is a queue.
 const QUEUE_PART: u32 = 8;
 /// Losing more than this share of the packets is not chance.
@@ -47,7 +49,8 @@ impl ControllerFactory for Factory {
         config.initial_window(self.0().into());
         let cubic = Cubic::new(config.into(), now, packet_bytes);
         let (signs, detour) = Default::default();
-        Box::new(LossFilter { cubic, signs, detour, ceiling: Ceiling::NONE })
+        let yielding = Yielding::default();
+        Box::new(LossFilter { cubic, signs, detour, ceiling: Ceiling::NONE, yielding })
     }
 }
 
@@ -126,6 +129,18 @@ struct LossFilter {
     cubic: Cubic,
     ceiling: Ceiling,
     signs: Signs,
+    yielding: Yielding,
+}
+
+/// Has a controller's path [yield](crate::yielding) from now on.
+pub(crate) fn make_yield(controller: Box<dyn Controller>) -> Option<()> {
+    controller.into_any().downcast::<LossFilter>().ok().map(|it| it.yielding.begin())
+}
+
+impl LossFilter {
+    fn limit(&self) -> u64 {
+        self.ceiling.0.min(self.yielding.window())
+    }
 }
 
 impl Controller for LossFilter {
@@ -144,8 +159,9 @@ impl Controller for LossFilter {
         // A small packet that was slow, as to a peer who was paused, says nothing of the window.
         if !is_underused {
             self.ceiling.on_delivered(bytes, wait, self.window());
+            self.yielding.on_delivered(bytes, wait, round_trip.min(), self.cubic.window());
         }
-        let is_underused = is_underused || self.ceiling.0 < self.cubic.window();
+        let is_underused = is_underused || self.limit() < self.cubic.window();
         self.cubic.on_ack(now, sent, bytes, number, is_underused, round_trip);
     }
 
@@ -162,7 +178,9 @@ impl Controller for LossFilter {
         bytes: u64,
         number: u64,
     ) {
+        self.signs.has_queue &= !self.yielding.keeps_a_queue();
         if is_persistent || is_marked || self.signs.is_congested() {
+            self.yielding.on_congestion();
             self.cubic.on_congestion_event(now, sent, is_persistent, is_marked, bytes, number);
         }
     }
@@ -172,7 +190,7 @@ impl Controller for LossFilter {
     }
 
     fn window(&self) -> u64 {
-        self.cubic.window().min(self.ceiling.0)
+        self.cubic.window().min(self.limit())
     }
 
     fn initial_window(&self) -> u64 {

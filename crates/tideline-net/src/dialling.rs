@@ -4,7 +4,11 @@
 //! it. That is quickest, so a dial begins that way. If someone else answers, or nobody does, further
 //! handshakes [say whom they are for](crate::addressee), and that they are to be answered through a hub.
 
-use std::{future::pending, net::SocketAddr, time::SystemTime};
+use std::{
+    future::pending,
+    net::SocketAddr,
+    time::{Duration, SystemTime},
+};
 
 use iroh::{
     EndpointAddr, PublicKey, TransportAddr,
@@ -15,12 +19,17 @@ use iroh::{
 use rustls::AlertDescription;
 use tokio::{
     sync::broadcast,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
-    Budget, Change, Connection, DialError, Key, addressee::Terms, endpoint::PROTOCOL, hubs::Hubs,
-    limits, question::Asked, quic::Quic,
+    Budget, Change, Connection, DialError, Key,
+    addressee::Terms,
+    hubs::Hubs,
+    limits,
+    question::Asked,
+    quic::Quic,
+    versions::{self, Age, Mismatches},
 };
 
 /// One attempt to connect to the holder of a key.
@@ -29,37 +38,94 @@ pub(crate) struct Dial<'a> {
     pub hubs: &'a Hubs,
     pub budget: &'a Budget,
     pub changes: &'a broadcast::Sender<Change>,
+    pub mismatches: &'a Mismatches,
     pub key: Key,
     pub direct: Vec<TransportAddr>,
     /// If there are any, only an endpoint at one of these is to answer.
     pub named: &'a [SocketAddr],
     pub question: Option<&'a [u8]>,
+    pub callee: Callee,
+}
+
+/// Who is dialled, which decides when hubs are used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Callee {
+    /// Direct routes may have a [head start](crate::hubs::Hubs::head_starts).
+    Colleague,
+    /// A hub's mailboxes, by any route.
+    Mailboxes,
+    /// The same, directly alone, because the link to that hub is late.
+    LateHub,
 }
 
 impl Dial<'_> {
     pub async fn run(&self) -> Result<Connection, DialError> {
-        let Self { hubs, key, .. } = *self;
+        let dialled = self.connect().await;
+        match dialled {
+            Ok(_) => self.mismatches.note(self.key, None),
+            Err(DialError::OtherVersion(age)) => self.mismatches.note(self.key, Some(age)),
+            Err(_) => {}
+        }
+        dialled
+    }
+
+    async fn connect(&self) -> Result<Connection, DialError> {
+        let (&Self { hubs, key, .. }, began) = (self, Instant::now());
+        if self.callee == Callee::LateHub {
+            let _head_start = hubs.head_starts.begin(key, began + limits::DIAL_TIMEOUT);
+            let dial = timeout(limits::DIAL_TIMEOUT, self.by_any_route(&self.direct));
+            return dial.await.unwrap_or(Err(DialError::NoAnswer));
+        }
         let dial = async {
             // The peer may come to be sought only during the dial, as when a dossier has loaded.
             if !hubs.is_present(&key) {
-                hubs.call(key);
                 // Whoever else is at an old address, the peer itself may yet come to a hub.
                 let directly = async {
                     Some(self.by_any_route(&self.direct).await)
                         .filter(|it| !(hubs.seeks(&key) && matches!(it, Err(DialError::Failed(_)))))
                 };
+                let at_a_hub = async {
+                    self.await_head_start(began).await;
+                    if !hubs.is_present(&key) {
+                        hubs.call(key);
+                    }
+                    self.arrival().await;
+                    self.await_head_start(began).await;
+                };
                 tokio::select! {
                     Some(outcome) = directly => return outcome,
-                    () = self.arrival() => {}
+                    () = at_a_hub => {}
                 }
             }
             self.directly_or_through_hubs().await
         };
-        timeout(limits::DIAL_TIMEOUT, dial).await.unwrap_or_else(|_| {
+        let Ok(outcome) = timeout(limits::DIAL_TIMEOUT, dial).await else {
             // A hub is slow to notice that a laptop's lid has been closed.
-            hubs.call(key);
-            Err(DialError::NoAnswer)
-        })
+            if hubs.is_present(&key) {
+                hubs.call(key);
+            }
+            return Err(DialError::NoAnswer);
+        };
+        let connection = outcome?;
+        let is_direct = connection.remote_address().is_some();
+        if self.callee == Callee::Colleague && !self.direct.is_empty() {
+            hubs.head_starts.learn(connection.round_trip().filter(|_| is_direct));
+        }
+        Ok(connection)
+    }
+
+    fn head_start(&self) -> Duration {
+        let has_one = self.callee == Callee::Colleague
+            && !self.direct.is_empty()
+            && !self.hubs.detours.applies_to(&self.key);
+        if has_one { self.hubs.head_starts.length() } else { Duration::ZERO }
+    }
+
+    async fn await_head_start(&self, began: Instant) {
+        let end = began + self.head_start();
+        if end > Instant::now() {
+            sleep_until(end).await;
+        }
     }
 
     async fn arrival(&self) {
@@ -73,7 +139,9 @@ impl Dial<'_> {
     async fn directly_or_through_hubs(&self) -> Result<Connection, DialError> {
         let (key, detours) = (self.key, &self.hubs.detours);
         let routes = [self.direct.clone(), self.hubs.routes_to(key)].concat();
-        let head_start = limits::dial_head_start(self.hubs.round_trip_towards(&key));
+        let direct_start = self.head_start();
+        let _direct_start = self.hubs.head_starts.begin(key, Instant::now() + direct_start);
+        let head_start = limits::dial_head_start(self.hubs.round_trip_towards(&key)) + direct_start;
         let is_detoured = detours.applies_to(&key);
         let anyhow = async {
             if is_detoured {
@@ -130,14 +198,25 @@ impl Dial<'_> {
                 self.question.and_then(|it| Asked::new(&seed, &self.key, it, SystemTime::now()));
             let options = connect_options(terms, asked.as_ref());
             let attempt = Box::pin(async {
-                let begun = self.quic.connect_with_opts(remote.clone(), PROTOCOL, options);
+                let protocol = versions::own();
+                let begun = self.quic.connect_with_opts(remote.clone(), &protocol, options);
                 Ok::<_, ConnectError>(begun.await?.await?)
             });
             match attempt.await {
                 Err(error) if is_silence(&error) => {}
-                Err(error) if is_other_version(&error) => return Err(DialError::OtherVersion),
+                Err(error) if is_other_version(&error) => {
+                    return Err(DialError::OtherVersion(Age::Older));
+                }
                 Err(error) => return Err(DialError::Failed(error.into())),
                 Ok(quic) => {
+                    if let Some(age) = Age::of_listener(quic.alpn()) {
+                        // The listener learns the same only if the handshake ends there too.
+                        tokio::spawn(timeout(
+                            limits::DIAL_TIMEOUT,
+                            async move { quic.closed().await },
+                        ));
+                        return Err(DialError::OtherVersion(age));
+                    }
                     self.hubs.leave_once_direct(&quic);
                     let (quic, detours) = (Quic::tracked(quic), self.hubs.detours.clone());
                     let mut connection =
@@ -153,6 +232,7 @@ impl Dial<'_> {
 
 fn connect_options(terms: Terms, asked: Option<&Asked>) -> ConnectOptions {
     let mut protocols = terms.encode();
+    protocols.extend(versions::offered());
     protocols.extend(asked.map(|asked| asked.protocol.clone()));
     let transport = limits::transport_config_for_dialling(asked.is_some());
     ConnectOptions::new().with_transport_config(transport).with_additional_alpns(protocols)

@@ -4,6 +4,8 @@ use std::{io, net::SocketAddr};
 
 use iroh::endpoint::{ConnectionError, ReadError, WriteError};
 
+use crate::Age;
+
 /// A cause from a library that callers should not depend on.
 pub type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -39,9 +41,9 @@ pub enum DialError {
     /// Nothing answered in time.
     #[error("the peer did not answer")]
     NoAnswer,
-    /// What answered speaks no protocol that this version does. That is said before any key is proven.
-    #[error("the peer runs a different version of Tideline")]
-    OtherVersion,
+    /// What answered speaks no protocol that this version does. One that is too old to say more has proved no key.
+    #[error("the peer runs a different version of Tideline, which is {0} than this one")]
+    OtherVersion(Age),
     /// There was no address to try, or whoever answered refused or held another key.
     #[error("could not connect to the peer")]
     Failed(#[source] Cause),

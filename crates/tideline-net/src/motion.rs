@@ -51,6 +51,11 @@ impl Motion {
         }
     }
 
+    /// Whether anything has moved in the last `span`.
+    pub fn has_moved_within(&self, span: Duration) -> bool {
+        self.last_step().is_some_and(|at| at.elapsed() < span)
+    }
+
     /// Notes a step forward, which renews the patience of all who wait.
     pub fn step(&self) {
         *self.last_step() = Some(Instant::now());

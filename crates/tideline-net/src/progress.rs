@@ -5,7 +5,10 @@
 
 use std::{
     any::Any,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -13,6 +16,7 @@ use noq_proto::{
     RttEstimator,
     congestion::{Controller, ControllerFactory},
 };
+use tokio::sync::Notify;
 
 use crate::{congestion, limits};
 
@@ -78,12 +82,35 @@ impl Unconfirmed {
     }
 }
 
+/// Whether any of a path's packets are in flight.
+#[derive(Debug, Default)]
+pub(crate) struct Flight {
+    is_over: AtomicBool,
+    ended: Notify,
+}
+
+impl Flight {
+    /// That of a controller's path.
+    pub fn of(controller: Box<dyn Controller>) -> Option<Arc<Self>> {
+        Some(controller.into_any().downcast::<Watched>().ok()?.2)
+    }
+
+    /// Waits for an acknowledgement after which none are.
+    pub async fn lands(&self) {
+        self.ended.notified().await;
+        while !self.is_over.load(Relaxed) {
+            self.ended.notified().await;
+        }
+    }
+}
+
 /// Makes controllers that note what is unconfirmed, since only a controller is told of each packet.
 pub(crate) struct Factory(pub Arc<congestion::Factory>);
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
-        Box::new(Watched(self.0.clone().build(now, packet_bytes), Unconfirmed::default()))
+        let controller = self.0.clone().build(now, packet_bytes);
+        Box::new(Watched(controller, Unconfirmed::default(), Arc::default()))
     }
 }
 
@@ -94,13 +121,27 @@ impl Progress {
     }
 }
 
+/// [Our controller](congestion) within one that notes what is unconfirmed.
+pub(crate) fn inner(controller: Box<dyn Controller>) -> Option<Box<dyn Controller>> {
+    Some(controller.into_any().downcast::<Watched>().ok()?.0)
+}
+
 /// Passes on every event that [our controller](congestion) heeds.
 #[derive(Debug)]
-struct Watched(Box<dyn Controller>, Unconfirmed);
+struct Watched(Box<dyn Controller>, Unconfirmed, Arc<Flight>);
 
 impl Controller for Watched {
     fn on_packet_sent(&mut self, now: Instant, bytes: u16, _number: u64) {
         self.1.on_sent(now, bytes.into());
+        self.2.is_over.store(false, Relaxed);
+    }
+
+    fn on_end_acks(&mut self, _: Instant, bytes_in_flight: u64, _: bool, _: Option<u64>) {
+        // After a loss nothing may be in flight, and yet the data has to be sent again.
+        if bytes_in_flight == 0 && self.1.by_size.iter().all(Option::is_none) {
+            self.2.is_over.store(true, Relaxed);
+            self.2.ended.notify_waiters();
+        }
     }
 
     fn on_ack(
@@ -145,7 +186,7 @@ impl Controller for Watched {
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self(self.0.clone_box(), self.1.clone()))
+        Box::new(Self(self.0.clone_box(), self.1.clone(), self.2.clone()))
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

@@ -19,9 +19,13 @@ use iroh::{
         IncomingZeroRttConnection, OpenBi, OpenUni, PathId, WeakConnectionHandle,
     },
 };
+use noq_proto::congestion::Controller;
 use tokio::{sync::watch, time::sleep};
 
-use crate::{Key, Knows, hubs, limits, progress::Progress};
+use crate::{
+    Key, Knows, hubs, limits,
+    progress::{Flight, Progress},
+};
 
 /// A connection whose peer has proved its key. It closes when the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -108,6 +112,14 @@ impl Quic {
         }
     }
 
+    /// The name that was chosen in the handshake.
+    pub fn protocol(&self) -> Vec<u8> {
+        match self {
+            Self::Known(connection) => connection.alpn().into(),
+            Self::Stranger(stranger) => stranger.untracked.alpn().unwrap_or_default(),
+        }
+    }
+
     pub fn remote_key(&self) -> Key {
         match self {
             Self::Known(connection) => *connection.remote_id().as_bytes(),
@@ -147,11 +159,26 @@ impl Quic {
     /// How packets are faring on the path in use, if that is direct. The way through a hub has its own watch.
     pub fn direct_progress(&self) -> Option<Progress> {
         self.routes().first().filter(|route| hubs::hub_and_peer(route).is_none())?;
+        Progress::of(self.controller()?)
+    }
+
+    /// What is in flight on the path in use.
+    pub fn flight(&self) -> Option<Arc<Flight>> {
+        Flight::of(self.controller()?)
+    }
+
+    /// Has the path in use [yield](crate::yielding).
+    pub fn make_yield(&self) -> Option<()> {
+        crate::congestion::make_yield(crate::progress::inner(self.controller()?)?)
+    }
+
+    /// A copy of the congestion controller of the path in use.
+    fn controller(&self) -> Option<Box<dyn Controller>> {
         let path = match self.as_tracked() {
             Some(connection) => connection.paths().iter().min_by_key(|it| !it.is_selected())?.id(),
             None => PathId::ZERO,
         };
-        Progress::of(either!(self, it => it.congestion_state(path))?)
+        either!(self, it => it.congestion_state(path))
     }
 
     /// Whether the other side dialled.

@@ -80,6 +80,19 @@ pub enum Error {
     /// An exhibit is not here whole, and nobody who answered could send the rest.
     #[error("nobody who holds that file could be reached")]
     NoHolder,
+    /// The same, and a hub will tell those who may hold it that it is wanted.
+    #[error(
+        "nobody who holds that file could be reached, and no sound copy is waiting for you at a hub"
+    )]
+    WantedAtHub,
+    /// The same, and a hub refuses it to the user on the word of this key.
+    #[error(
+        "nobody who holds that file could be reached, and {0:.8} has told the hub to refuse it to you"
+    )]
+    RefusedAtHub(tideline_core::Key),
+    /// A dossier was closed in the middle of a job, as when a page of its snapshot is lost.
+    #[error("the dossier had to be closed in the middle of that, and will be loaded again")]
+    Reloading,
     /// The peer is shutting down.
     #[error("the peer is shutting down")]
     ShuttingDown,

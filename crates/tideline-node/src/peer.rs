@@ -18,7 +18,7 @@ use crate::{
     dossier::{
         damage,
         lease::{Lease, Leases},
-        worker::{Job, Urgency, Worker},
+        worker::{Job, Urgency, Visiting, Worker},
     },
     exhibits::Transfers,
     limits,
@@ -38,9 +38,16 @@ pub(crate) struct Shared {
     started: Instant,
     state: Mutex<State>,
     pub endpoint: OnceLock<Endpoint>,
-    loads: Arc<Semaphore>,
+    /// The turns to load a dossier for the network's sake.
+    pub loads: Arc<Semaphore>,
+    /// Those for a dossier in which a removal may be waiting.
+    pub pressing_loads: Arc<Semaphore>,
+    /// Each [`InHand`](crate::InHand) holds a receiver.
+    pub screen_work: watch::Sender<()>,
     leases: Leases,
+    pub lending: crate::lending::Lending,
     pub transfers: Transfers,
+    pub enquiries: crate::network::enquiry::Enquiries,
     pub notice_budget: NoticeBudget,
     pub partners_changed: Notify,
     /// Says that the mailboxes which are to be visited may have changed.
@@ -65,14 +72,21 @@ pub(crate) struct State {
     pub book: AddressBook,
     pub mail: Mail,
     pub newcomers: crate::network::introductions::Newcomers,
+    /// The dossier on screen, or the one that last was.
     pub focus: Option<OpId>,
+    /// Whether the user has looked at it since this peer started.
+    pub is_focus_current: bool,
     pub is_manual: bool,
     /// See [`Peer::turn_away`].
-    pub turned_away: Option<Key>,
+    pub turned_away: Vec<Key>,
+    /// See [`Peer::welcome`].
+    pub welcome: BTreeSet<Key>,
     /// The tickets with which first copies are being fetched.
     pub tickets: Vec<Arc<Ticket>>,
     /// When this peer went online, or last changed its network.
     pub network_since: Option<Instant>,
+    /// When a dossier last took many operations at once.
+    pub last_catch_up: Option<Instant>,
     /// Whether the moves of earlier versions are being looked for, so that not every pointer is known.
     pub is_upgrading: bool,
     pub is_shutting_down: bool,
@@ -87,7 +101,11 @@ pub(crate) struct Slot {
     pub summary: Option<Arc<Summary>>,
     worker: Option<Worker>,
     pub streams: BTreeMap<Key, Stream>,
-    /// The admins with whom there has been no stream since the user last signed something.
+    /// When it last took a [spare](crate::network::spare) stream, though it was behind.
+    pub spare_taken_at: Option<std::time::Instant>,
+    /// When the user last signed something.
+    pub signed_at: Option<Instant>,
+    /// The admins with whom there has been no stream since then.
     pub unmet_admins: BTreeSet<Key>,
     /// The dossiers from which it has come, once it has been loaded.
     pub ancestors: Vec<OpId>,
@@ -183,8 +201,12 @@ impl Peer {
             started: Instant::now(),
             endpoint: OnceLock::new(),
             loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
+            pressing_loads: Arc::new(Semaphore::new(limits::PRESSING_LOADS)),
+            screen_work: watch::Sender::new(()),
             leases: Leases::new(),
+            lending: Default::default(),
             transfers: Transfers::new(),
+            enquiries: Default::default(),
             notice_budget: NoticeBudget::default(),
             partners_changed: Notify::new(),
             routes_changed: Notify::new(),
@@ -270,8 +292,27 @@ impl Peer {
 
     /// As [`Peer::summaries`], but it goes on past those that cannot be loaded, and gives them apart.
     pub async fn listing(&self) -> (Vec<Summary>, Vec<Unreadable>) {
+        self.list(|_| None).await
+    }
+
+    /// As [`Peer::listing`], but with what each open dossier has last published. So it neither waits
+    /// for one that is loading or busy, nor interrupts it.
+    pub async fn glance(&self) -> (Vec<Summary>, Vec<Unreadable>) {
+        self.list(|slot| slot.open_worker().and(slot.summary.clone()).filter(|it| it.complete))
+            .await
+    }
+
+    async fn list(
+        &self,
+        known: fn(&Slot) -> Option<Arc<Summary>>,
+    ) -> (Vec<Summary>, Vec<Unreadable>) {
         let (mut summaries, mut unreadable) = (Vec::new(), Vec::new());
         for id in self.dossiers() {
+            let known = self.state().dossiers.get(&id).and_then(known);
+            if let Some(summary) = known {
+                summaries.push(Summary::clone(&summary));
+                continue;
+            }
             match self.summary(id).await {
                 Ok(summary) => summaries.push(summary),
                 Err(error) => {
@@ -316,6 +357,16 @@ impl Peer {
         self.until(id, move |open| work.take().map(|work| work(open))).await
     }
 
+    /// As [`Peer::with`], but ahead of the user's other work that is waiting. This is for removals.
+    pub async fn with_first<T: Send + 'static>(
+        &self,
+        id: OpId,
+        work: impl FnOnce(&mut OpenDossier) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let mut work = Some(work);
+        self.until_as(Urgency::Act, id, move |open| work.take().map(|work| work(open))).await
+    }
+
     /// Runs `check` now and after everything that happens to a dossier, until it gives an answer or
     /// this future is dropped.
     ///
@@ -339,6 +390,15 @@ impl Peer {
     pub async fn until<T: Send + 'static>(
         &self,
         id: OpId,
+        check: impl FnMut(&mut OpenDossier) -> Option<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.until_as(Urgency::User, id, check).await
+    }
+
+    async fn until_as<T: Send + 'static>(
+        &self,
+        urgency: Urgency,
+        id: OpId,
         mut check: impl FnMut(&mut OpenDossier) -> Option<T> + Send + 'static,
     ) -> Result<T, Error> {
         let (answer, answered) = oneshot::channel();
@@ -352,10 +412,13 @@ impl Peer {
             }
             answer.is_none()
         });
-        while let Err(returned) = self.worker(id, ())?.submit(Urgency::User, job) {
+        while let Err(returned) = self.worker(id, ())?.submit(urgency, job) {
             job = returned;
         }
-        answered.await.unwrap_or(Err(Error::ShuttingDown))
+        answered.await.unwrap_or_else(|_| match self.state().is_shutting_down {
+            true => Err(Error::ShuttingDown),
+            false => Err(Error::Reloading),
+        })
     }
 
     /// Has a dossier's thread do some work in its turn, unless the dossier cannot be loaded.
@@ -372,28 +435,11 @@ impl Peer {
         }
     }
 
-    /// The user is looking at this dossier: it is loaded now, kept open, synced first, and loaded
-    /// ahead of time by [`Peer::resume`].
-    pub fn focus(&self, id: OpId) -> Result<(), Error> {
-        self.worker(id, ())?;
-        if self.state().focus.replace(id) != Some(id) {
-            _ = self.home().records().put(record::FOCUS, &id.0);
-        }
-        Ok(())
-    }
-
-    /// Starts loading the dossier that the user last looked at.
-    pub fn resume(&self) {
-        let last = self.home().records().get(record::FOCUS).ok().flatten();
-        if let Some(id) = last.and_then(|bytes| bytes.try_into().ok()) {
-            _ = self.worker(OpId(id), ());
-        }
-    }
-
     /// Closes every connection and dossier. Nothing is lost by not calling this, only time.
     pub async fn shut_down(&self) {
         if self.home().require_in_place().is_ok() {
             self.post_before_leaving().await;
+            self.tell_lockers_before_leaving().await;
         }
         let workers = {
             let mut state = self.state();
@@ -408,12 +454,14 @@ impl Peer {
             endpoint.close().await;
         }
         self.save_addresses();
+        self.save_holders();
         if let Err(error) = self.check_key() {
             tracing::error!(%error, "the key's files could not be mended");
         }
         for worker in workers {
             worker.stopped().await;
         }
+        self.save_errands();
     }
 
     /// The thread of a dossier, started if need be, which then runs until the dossier is idle. `permit`
@@ -467,10 +515,57 @@ impl Peer {
         self.leased_worker(id, self.turn_to_load(id).await, lease)
     }
 
+    /// As [`Peer::stream_worker`], for a visit to a hub. The dossier stays open for as long as the result is held.
+    pub(crate) async fn worker_for_visit(&self, id: OpId) -> Result<Visiting, Error> {
+        loop {
+            let visiting = self.stream_worker(id).await?.hold_open();
+            if !visiting.worker.is_stopping() {
+                return Ok(visiting);
+            }
+            visiting.worker.clone().stopped().await;
+        }
+    }
+
+    /// As [`Peer::stream_worker`], for a dossier in which a removal may be waiting. It waits neither
+    /// for room, nor for the other loads.
+    pub(crate) async fn pressing_worker(&self, id: OpId) -> Result<Worker, Error> {
+        let dormant = self.state().dossiers.get(&id).and_then(Slot::dormant);
+        let turn = self.take_turns(id, &self.0.pressing_loads, 1).await;
+        let lease = dormant.and_then(|summary| self.0.leases.take_if_free(id, summary.operations));
+        self.leased_worker(id, turn, lease)
+    }
+
+    /// As [`Peer::background_worker`], but it is no use of the dossier: see [`Worker::give_back`].
+    pub(crate) async fn borrowed_worker(&self, id: OpId) -> Result<Worker, Error> {
+        let turn = self.turn_to_load(id).await;
+        let was_closed = self.state().dossiers.get(&id).and_then(Slot::dormant).is_some();
+        let worker = self.leased_worker(id, turn, None)?;
+        if was_closed {
+            worker.open_for_loan();
+        }
+        Ok(worker)
+    }
+
     async fn turn_to_load(&self, id: OpId) -> Option<OwnedSemaphorePermit> {
-        match self.open_worker(id) {
-            Some(_) => None,
-            None => self.0.loads.clone().acquire_owned().await.ok(),
+        let turns = self.gives_way_for(id).map_or(1, |_| limits::BACKGROUND_LOADS);
+        let turn = self.take_turns(id, &self.0.loads, turns).await?;
+        tokio::select! {
+            () = self.opened(id) => None,
+            () = self.let_pressing_work_pass(id) => Some(turn),
+        }
+    }
+
+    /// A dossier that is open, or that something else opens meanwhile, needs none.
+    async fn take_turns(
+        &self,
+        id: OpId,
+        turns: &Arc<Semaphore>,
+        count: usize,
+    ) -> Option<OwnedSemaphorePermit> {
+        tokio::select! {
+            biased;
+            () = self.opened(id) => None,
+            taken = turns.clone().acquire_many_owned(count as u32) => taken.ok(),
         }
     }
 
@@ -485,7 +580,7 @@ impl Peer {
     }
 
     pub(crate) fn set_summary(&self, mut summary: Summary) {
-        {
+        let is_same_company = {
             let State { dossiers, mail, .. } = &mut *self.state();
             let known = &mut dossiers.entry(summary.id).or_default().summary;
             if known
@@ -499,17 +594,36 @@ impl Peer {
             }
             if let Some(old) = known {
                 summary.introduction.clearing.succeed(&old.introduction.clearing);
+                mail.note_roster(old, &summary);
             }
+            self.0.transfers.lockers.note_summary(known.as_deref(), &summary);
+            let is_same = known.as_ref().is_some_and(|old| old.has_company_of(&summary));
             *known = Some(Arc::new(summary));
+            is_same
+        };
+        if !is_same_company {
+            self.0.enquiries.rosters.send_replace(());
+            self.update_hubs_soon();
         }
-        self.update_hubs_soon();
         self.0.routes_changed.notify_one();
         self.reconsider_partners();
+    }
+
+    /// Keeps the count in an open dossier's summary current, since typing does not renew the rest.
+    pub(crate) fn note_operations(&self, id: OpId, operations: u32) {
+        let State { dossiers, last_catch_up, .. } = &mut *self.state();
+        if let Some(summary) = dossiers.get_mut(&id).and_then(|it| it.summary.as_mut()) {
+            if operations.saturating_sub(summary.operations) >= limits::CATCH_UP_OPERATIONS {
+                *last_catch_up = Some(Instant::now());
+            }
+            Arc::make_mut(summary).operations = operations;
+        }
     }
 
     /// The user has signed something, which is provisional until every admin is known to hold it.
     pub(crate) fn note_signed(&self, id: OpId) {
         if let Some(slot) = self.state().dossiers.get_mut(&id) {
+            slot.signed_at = Some(Instant::now());
             slot.unmet_admins = slot.summary.iter().flat_map(|it| &it.admins).copied().collect();
         }
     }

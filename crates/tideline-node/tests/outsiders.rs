@@ -528,7 +528,7 @@ async fn nor_is_it_freed_for_answers_that_cannot_be_checked_against_it() -> Resu
         is_freed = ann.free_attachment(id, &attachment) => assert!(!is_freed.unwrap_or(false)),
         ended = prove_with(&mal, |_| vec![vec![0; 32]; 3]) => return ended,
     }
-    assert!(ann.home().blobs(&id.0).has_damage());
+    assert!(ann.home().blobs(&id.0).stock().has_damage);
     Ok(())
 }
 

@@ -504,6 +504,42 @@ async fn a_dossier_that_is_never_left_alone_still_gets_a_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_is_damaged_while_its_dossier_is_open_or_closed_costs_only_time() {
+    let folder = TempDir::new().unwrap();
+    let mut ann = Laptop::start(folder.path().into(), false).await;
+    let id = ann.peer.create(Founding::sole(ann.peer.key(), [7; 32]), Vec::new()).await.unwrap();
+    let type_at_length = |author: &mut Author| {
+        let root = author.new_document("notes")?;
+        (root..root + 40_000).try_for_each(|last| author.insert(Anchor::after(last), "x").map(drop))
+    };
+    ann.peer.with(id, move |open| open.sign(type_at_length)).await.unwrap().unwrap();
+    let old_id = |open: &mut OpenDossier| open.dossier().graph().id(tideline_core::Op(20_000));
+    let expected = ann.peer.with(id, old_id).await.unwrap();
+    let spoil_the_ids = || {
+        let files = std::fs::read_dir(folder.path().join("records")).unwrap();
+        let is_pages = |path: &PathBuf| path.extension().is_some_and(|it| it == "pages");
+        let pages = files.map(|it| it.unwrap().path()).find(is_pages).unwrap();
+        let mut bytes = std::fs::read(&pages).unwrap();
+        bytes[20_000..60_000].fill(0);
+        std::fs::write(pages, bytes).unwrap();
+    };
+
+    let home = ann.stop().await;
+    spoil_the_ids();
+    ann = Laptop::start(home, false).await;
+    assert_eq!(ann.peer.with(id, old_id).await.unwrap(), expected);
+
+    ann = Laptop::start(ann.stop().await, false).await;
+    ann.append(id, " saved").await;
+    spoil_the_ids();
+    let met = ann.peer.with(id, old_id).await;
+    assert!(matches!(met, Err(tideline_node::Error::Reloading)), "the loss gave {met:?}");
+    assert_eq!(ann.peer.with(id, old_id).await.unwrap(), expected);
+    assert!(ann.text(id).await.ends_with("x saved"));
+    ann.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn members_who_are_connected_for_one_dossier_agree_in_another_that_has_partners_enough() {
     let (_homes, id, laptops) = newsroom(6, false).await;
     let [ann, bob, partners @ ..] = &laptops[..] else { unreachable!() };

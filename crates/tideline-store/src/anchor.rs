@@ -8,9 +8,9 @@
 //! Some tools change that time in the original while they back it up, by putting back its time of access or
 //! by linking to it. So the anchor also holds the witness's *identity*, which they leave alone, and either will do.
 
-use std::{fs::Metadata, time::UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
-use tideline_platform::identity;
+use tideline_platform::identity::Status;
 
 use crate::{DossierId, Error, Home, HomePath, Record, Records, error::At, record};
 
@@ -19,23 +19,28 @@ const WITNESSES: [Record; 3] = [record::WITNESS.of("0"), record::WITNESS.of("1")
 /// One that was renewed in place. Under its former name, a backup that was copied over it would get its identity back.
 const REUSED_WITNESS: Record = record::WITNESS.of("2");
 
-/// When a file was last touched in any way.
-fn change_time(file: &Metadata) -> Vec<u8> {
-    identity::changed_at(file).map(i64::to_le_bytes).concat()
+/// Changes whenever a file is touched in any way, and differs in any copy.
+fn change_time(file: &Status) -> Vec<u8> {
+    let number = if file.is_number_reused { Vec::new() } else { birth(file) };
+    [file.change_mark.map(i64::to_le_bytes).concat(), number].concat()
 }
 
-/// A file's inode, and when that was made if the file system says.
-pub(crate) fn birth(file: &Metadata) -> Vec<u8> {
-    let made = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    [identity::number(file).into(), made.unwrap_or_default().as_nanos()]
-        .map(u128::to_le_bytes)
-        .concat()
+/// A file's number, and when it was made if the file system says.
+pub(crate) fn dated_birth(file: &Status) -> Vec<u8> {
+    let made = file.made_at.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    [file.number, made.unwrap_or_default().as_nanos()].map(u128::to_le_bytes).concat()
 }
 
-/// A file's [birth], and when it was last written. Inodes are reused, so it has none without a time of birth.
-fn identity(file: &Metadata) -> Option<Vec<u8>> {
-    let written = identity::written_at(file).map(i64::to_le_bytes).concat();
-    file.created().is_ok_and(|it| it > UNIX_EPOCH).then(|| [birth(file), written].concat())
+/// As much of [that](dated_birth) as tells a file from every later one.
+pub(crate) fn birth(file: &Status) -> Vec<u8> {
+    if file.is_number_reused { dated_birth(file) } else { file.number.to_le_bytes().into() }
+}
+
+/// A file's [birth], and when it was last written. Where numbers are reused, it has none without a time of birth.
+fn identity(file: &Status) -> Option<Vec<u8>> {
+    let written = file.written_at.map(i64::to_le_bytes).concat();
+    let is_known = !file.is_number_reused || file.made_at > Some(UNIX_EPOCH);
+    is_known.then(|| [birth(file), written].concat())
 }
 
 /// Whether some records are where they were written.
@@ -68,7 +73,7 @@ impl Records {
         let renewed = self.disown_links(new).and_then(|()| {
             self.put(new, &serial.to_le_bytes())?;
             let both = |it| [change_time(&it), identity(&it).unwrap_or_default()].concat();
-            self.put(record::ANCHOR, &self.metadata(new)?.map(both).unwrap_or_default())
+            self.put(record::ANCHOR, &self.status(new)?.map(both).unwrap_or_default())
         });
         if let Err(error) = renewed {
             return self.witness().map_or(Err(error), |it| self.anchor_in_place(it, serial));
@@ -79,7 +84,7 @@ impl Records {
 
     /// Changes the identity of a witness that has had its turn, if a backup of hard links shares the file.
     fn disown_links(&self, witness: Record) -> Result<(), Error> {
-        let is_shared = self.metadata(witness)?.is_some_and(|it| identity::name_count(&it) > 1);
+        let is_shared = self.status(witness)?.is_some_and(|it| it.name_count > 1);
         if is_shared { self.overwrite(witness, &[]) } else { Ok(()) }
     }
 
@@ -90,7 +95,7 @@ impl Records {
         let name = self.hand_over(name, REUSED_WITNESS).map_or(name, |()| REUSED_WITNESS);
         self.overwrite(name, &serial.to_le_bytes())?;
         // Its identity is left out, since a tool that restores in place would bring that back.
-        let file = self.metadata(name)?;
+        let file = self.status(name)?;
         self.overwrite(record::ANCHOR, &file.as_ref().map(change_time).unwrap_or_default())
     }
 
@@ -108,11 +113,11 @@ impl Records {
     /// Which of the witnesses agrees with the anchor.
     fn witness(&self) -> Option<usize> {
         let anchor = self.get(record::ANCHOR).ok()??;
-        let agrees = |file: Metadata| {
+        let agrees = |file: Status| {
             anchor.starts_with(&change_time(&file))
                 || identity(&file).is_some_and(|it| anchor.ends_with(&it))
         };
-        WITNESSES.iter().position(|&it| self.metadata(it).ok().flatten().is_some_and(agrees))
+        WITNESSES.iter().position(|&it| self.status(it).ok().flatten().is_some_and(agrees))
     }
 }
 

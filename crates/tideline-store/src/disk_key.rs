@@ -6,7 +6,7 @@
 //! passphrase, and for the public half of each recovery phrase that the home has given out. The secret
 //! half is only ever on paper.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use minicbor::{
     Decode, Encode,
@@ -59,6 +59,35 @@ fn paper_cipher(shared: [u8; 32], sender: &[u8; 32], paper: Paper) -> Cipher {
     Cipher::with_key(blake3::derive_key("tideline 8: a key for a paper", material.as_flattened()))
 }
 
+/// A key, encrypted for each of some papers.
+#[derive(Encode, Decode)]
+pub(crate) struct ForPapers {
+    /// The throwaway X25519 key from which that is done.
+    #[cbor(n(0), with = "minicbor::bytes")]
+    sender: [u8; 32],
+    #[n(1)]
+    for_papers: Vec<ByteVec>,
+}
+
+impl ForPapers {
+    pub fn of(key: &[u8; 32], papers: &[Paper]) -> io::Result<Self> {
+        let sender_secret = random()?;
+        let sender = x25519(sender_secret, X25519_BASEPOINT_BYTES);
+        let for_paper = |&paper: &Paper| {
+            paper_cipher(x25519(sender_secret, paper.0), &sender, paper)
+                .encrypt(key)
+                .map(Into::into)
+        };
+        Ok(Self { sender, for_papers: papers.iter().map(for_paper).collect::<io::Result<_>>()? })
+    }
+
+    pub fn open(&self, seed: &Seed, rescue: &Rescue) -> Option<Vec<u8>> {
+        let shared = x25519(secret_half(seed, rescue), self.sender);
+        let cipher = paper_cipher(shared, &self.sender, Paper::of(seed, rescue));
+        self.for_papers.iter().find_map(|it| cipher.decrypt(it.to_vec()))
+    }
+}
+
 /// All that opens a home.
 #[derive(Clone, Encode, Decode)]
 pub(crate) struct Secrets {
@@ -92,6 +121,12 @@ impl Secrets {
         }
     }
 
+    /// Differs whenever the papers do.
+    pub fn papers_digest(&self) -> blake3::Hash {
+        let papers = BTreeSet::from_iter(self.papers.iter().map(|it| it.0));
+        blake3::hash(Vec::from_iter(papers).as_flattened())
+    }
+
     /// Adds what `other` has. Its disk keys count as the later.
     pub fn add(&mut self, other: Self) {
         self.disk_keys.retain(|key| !other.disk_keys.contains(key));
@@ -101,14 +136,9 @@ impl Secrets {
 
     /// Draws a disk key, and wraps it under `passphrase`, or with none under the identity.
     pub fn draw_key(&mut self, passphrase: Option<&str>) -> io::Result<WrappedKey> {
-        let [key, sender_secret] = [random()?, random()?];
-        let sender = x25519(sender_secret, X25519_BASEPOINT_BYTES);
+        let key: DiskKey = random()?;
         self.disk_keys.push(key.into());
-        let for_paper = |&paper: &Paper| {
-            paper_cipher(x25519(sender_secret, paper.0), &sender, paper)
-                .encrypt(&key)
-                .map(Into::into)
-        };
+        let ForPapers { sender, for_papers } = ForPapers::of(&key, &self.papers)?;
         let secrets = minicbor::to_vec(&*self).map_err(|it| io::Error::other(it.to_string()))?;
         Ok(WrappedKey {
             id: KeyId::of(&key, &self.seed),
@@ -117,7 +147,7 @@ impl Secrets {
                 None => Lock::Identity(identity_cipher(&self.seed).encrypt(&key)?.into()),
             },
             sender,
-            for_papers: self.papers.iter().map(for_paper).collect::<io::Result<_>>()?,
+            for_papers,
             secrets: Cipher::with_key(key).encrypt(&secrets)?.into(),
         })
     }
@@ -184,9 +214,10 @@ impl WrappedKey {
     }
 
     pub fn open_by_paper(&self, seed: &Seed, rescue: &Rescue) -> Option<Secrets> {
-        let shared = x25519(secret_half(seed, rescue), self.sender);
-        let cipher = paper_cipher(shared, &self.sender, Paper::of(seed, rescue));
-        self.open(&self.for_papers.iter().find_map(|it| cipher.decrypt(it.to_vec()))?)
+        self.open(
+            &ForPapers { sender: self.sender, for_papers: self.for_papers.clone() }
+                .open(seed, rescue)?,
+        )
     }
 
     fn open(&self, key: &[u8]) -> Option<Secrets> {

@@ -60,7 +60,7 @@ pub enum Error {
     #[error("the key in {0} is not the one under which its dossiers were saved")]
     WrongKey(PathBuf),
     /// A log is undamaged, and none of it can be decrypted. It is left untouched.
-    #[error("{0} is not damaged, but it is of another key, dossier or build of tideline")]
+    #[error("{0} is not damaged, but no key in this home opens it")]
     ForeignLog(PathBuf),
     /// A write failed, and what it had written could not be wiped.
     #[error("this was not saved, but it may yet appear after a restart")]

@@ -6,7 +6,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use tideline_platform::{identity, private};
+use tideline_platform::private;
 
 use crate::{
     HomePath,
@@ -38,6 +38,13 @@ impl Draft {
         let path = target.with_ending(&format!(".{process}-{serial}.{DRAFT_EXTENSION}"));
         let file = path.open_with(private::file().truncate(true)).at(target)?;
         Ok(Self { path, file })
+    }
+
+    /// One that holds what [`write_checked`] would write.
+    pub fn checked(target: &HomePath, label: &str, value: &[u8]) -> Result<Self, Error> {
+        let mut draft = Self::beside(target)?;
+        draft.file.write_all(&[value, checksum(label, value).as_bytes()].concat()).at(target)?;
+        Ok(draft)
     }
 
     pub fn path(&self) -> &HomePath {
@@ -88,7 +95,7 @@ pub(crate) fn sweep_drafts(directory: &HomePath) -> io::Result<()> {
 /// in a backup made of links, only loses this one.
 pub(crate) fn shred(path: &HomePath) -> io::Result<()> {
     let Some(metadata) = if_present(path.for_reading()?.symlink_metadata())? else { return Ok(()) };
-    if metadata.is_file() && identity::name_count(&metadata) == 1 {
+    if metadata.is_file() && path.status()?.name_count == 1 {
         let mut file = path.open_with(File::options().write(true))?;
         file.write_all(&vec![0; metadata.len() as usize])?;
         file.sync_all()?;
@@ -111,7 +118,7 @@ pub(crate) fn write_checked(
     value: &[u8],
     durability: Durability,
 ) -> Result<(), Error> {
-    write(path, &[value, checksum(label, value).as_bytes()].concat(), durability)
+    Draft::checked(path, label, value)?.publish(path, durability).at(path)
 }
 
 /// Reads what [`write_checked`] wrote, or nothing if it is absent or damaged.

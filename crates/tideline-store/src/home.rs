@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, io, ops::Deref, sync::Arc, time::Duration};
 use hex::FromHex;
 use tideline_platform::{
     folder::{self, Folder},
-    private,
+    identity::Status,
+    private::{self, Owner},
 };
 
 use crate::{
@@ -52,7 +53,7 @@ impl Home {
         if declared.is_none() {
             close().at(&path)?;
             format::declare(&path)?;
-        } else if private::is_open_to_others(&path.metadata().at(&path)?) {
+        } else if path.for_reading().and_then(|it| private::is_open_to_others(&it)).at(&path)? {
             // A copy comes back from a stick open to all. On the stick itself no mode can be set.
             _ = close();
         }
@@ -85,8 +86,9 @@ impl Home {
     /// Neither a new home nor a copy passes it.
     pub fn homecoming(&self) -> impl Fn() -> bool + use<> {
         let path = self.path();
-        let births =
-            move || [RECORDS, DOSSIERS].map(|it| path.join(it).metadata().ok().as_ref().map(birth));
+        let births = move || {
+            [RECORDS, DOSSIERS].map(|it| Status::at(&path.join(it)).ok().as_ref().map(birth))
+        };
         let own = births();
         move || own.iter().all(Option::is_some) && births() == own
     }
@@ -155,6 +157,15 @@ impl Home {
     /// Whether it has given out a recovery phrase that will open whatever is saved after its next sealing.
     pub fn has_lasting_phrase(&self) -> Result<bool, Error> {
         Ok(!self.keyring.secrets()?.papers.is_empty())
+    }
+
+    /// Differs whenever it has given out another such phrase.
+    pub fn phrases_digest(&self) -> Result<String, Error> {
+        Ok(self.secrets()?.papers_digest().to_string())
+    }
+
+    pub(crate) fn secrets(&self) -> Result<Secrets, Error> {
+        self.keyring.secrets()
     }
 
     /// Writes the files of this home's key, `seed`, again if both are lost. A sealed home stays sealed.
@@ -345,11 +356,11 @@ fn make_folder(path: &std::path::Path) -> io::Result<()> {
 /// file to one user, whoever makes it, so a draft is tried.
 fn is_anothers(home: &HomePath) -> bool {
     let folder = Some(home.join(RECORDS)).filter(HomePath::exists).unwrap_or_else(|| home.clone());
-    let Ok(owned) = folder.metadata() else { return false };
-    !private::is_ours(&owned)
-        && files::Draft::beside(&folder.join("owner")).is_ok_and(|draft| {
-            draft.file().metadata().is_ok_and(|it| !private::have_one_owner(&it, &owned))
-        })
+    let owner_of = |path: &HomePath| Owner::of(&path.for_reading()?);
+    let Ok(owner) = owner_of(&folder) else { return false };
+    !owner.is_us()
+        && files::Draft::beside(&folder.join("owner"))
+            .is_ok_and(|draft| owner_of(draft.path()).is_ok_and(|it| it != owner))
 }
 
 /// A home that no other process can lock until this one dies, or drops every clone and every log.

@@ -20,7 +20,9 @@ use std::{
 };
 
 use tideline_platform::{
+    file,
     folder::{self, Folder},
+    identity::Status,
     private,
 };
 
@@ -142,6 +144,11 @@ impl HomePath {
         self.for_reading()?.metadata()
     }
 
+    /// What tells it from a copy.
+    pub(crate) fn status(&self) -> io::Result<Status> {
+        Status::at(&self.for_reading()?)
+    }
+
     /// As [`Path::exists`].
     pub fn exists(&self) -> bool {
         self.metadata().is_ok()
@@ -180,7 +187,7 @@ impl HomePath {
     }
 
     pub(crate) fn rename(&self, to: &Self) -> io::Result<()> {
-        fs::rename(self.for_changing()?, to.for_reading()?)
+        file::rename(&self.for_changing()?, &to.for_reading()?)
     }
 
     /// Gives it a second name.
@@ -189,7 +196,7 @@ impl HomePath {
     }
 
     pub(crate) fn remove(&self) -> io::Result<()> {
-        fs::remove_file(self.for_changing()?)
+        file::remove(&self.for_changing()?)
     }
 
     /// Makes this folder and those that it is in, durably and for this user only.

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use tideline_platform::{folder::Folder, identity};
+use tideline_platform::folder::Folder;
 
 use crate::{
     HomePath, Seed,
@@ -116,7 +116,7 @@ fn own_seed(home: &HomePath, copies: [Option<Seed>; 2]) -> Option<Seed> {
 
 /// When a file was put in the home. Rot leaves that as it was.
 fn arrival(home: &HomePath, name: &str) -> Option<[i64; 2]> {
-    home.join(name).metadata().ok().as_ref().map(identity::changed_at)
+    home.join(name).status().ok().map(|it| it.change_mark)
 }
 
 /// Whether the first copy is beyond mending, and seems to be another key that was put back in a home
@@ -168,8 +168,11 @@ pub(crate) fn write(home: &HomePath, seed: &Seed, kept: Option<&Kept>) -> Result
         }
         None => (COPIES, LABEL, seed.to_vec()),
     };
-    for name in names {
-        files::write_checked(&home.join(name), label, &bytes, Durability::Durable)?;
+    // Both get their room first, or a full disk would leave the home half sealed.
+    let paths = names.map(|name| home.join(name));
+    let drafts = paths.iter().map(|path| files::Draft::checked(path, label, &bytes));
+    for (draft, path) in drafts.collect::<Result<Vec<_>, _>>()?.into_iter().zip(&paths) {
+        draft.publish(path, Durability::Durable).at(path)?;
     }
     disk_key.map_or(Ok(()), Drafts::publish)
 }

@@ -3,16 +3,18 @@
 //!
 //! The moment is the change time of a file. No tool can set that back, so a copy never claims an earlier one.
 
-use std::{
-    fs::Metadata,
-    io::{Read, Write},
+use std::io::{Read, Write};
+
+use tideline_platform::identity::Status;
+
+use crate::{
+    Durability, Error, Home, Provenance,
+    anchor::{birth, dated_birth},
+    error::At,
+    files, record,
 };
 
-use tideline_platform::identity;
-
-use crate::{Durability, Error, Home, Provenance, anchor::birth, error::At, files, record};
-
-/// A file that holds the [birth] of the folder in which a home's records were first kept.
+/// A file that holds the [birth](dated_birth) of the folder in which a home's records were first kept.
 const FIRST_FOLDER: &str = "first-folder";
 const FORMAT_THAT_NOTES_ITS_FOLDER: u32 = 7;
 /// A file that a copy writes when it is first opened in a place. It holds that of its own folder, and the path.
@@ -21,8 +23,8 @@ const PRESENT_FOLDER: &str = "present-folder";
 /// keeps the folder, but cannot bring back the file of a backup that lacks a dossier.
 const WITNESS: &str = "witness";
 
-fn changed_at_ms(file: &Metadata) -> Option<u64> {
-    let [seconds, nanoseconds] = identity::changed_at(file);
+fn changed_at_ms(file: &Status) -> Option<u64> {
+    let [seconds, nanoseconds] = file.changed_at;
     u64::try_from(seconds.checked_mul(1000)? + nanoseconds / 1_000_000).ok()
 }
 
@@ -36,7 +38,7 @@ impl Home {
         if self.is_anothers() {
             return Ok(());
         } else if let Ok(false) = self.folder().join(FIRST_FOLDER).try_exists() {
-            write(FIRST_FOLDER, self.present_folder())?;
+            write(FIRST_FOLDER, self.records().directory.status().ok().as_ref().map(dated_birth))?;
         }
         let is_witness_original = self.is_witness_original();
         if is_witness_original == Some(false) {
@@ -89,7 +91,7 @@ impl Home {
         let path = self.folder().join(WITNESS);
         // A draft is swept from there, and is out of the way of sealing.
         let draft = files::Draft::beside(&self.records().directory.join(WITNESS))?;
-        let own = birth(&draft.file().metadata().at(&path)?);
+        let own = birth(&Status::of(draft.file()).at(&path)?);
         let bytes = [&own[..], files::checksum(WITNESS, &own).as_bytes()].concat();
         draft.file().write_all(&bytes).at(&path)?;
         draft.publish(&path, Durability::Durable).at(&path)
@@ -100,13 +102,15 @@ impl Home {
         let (mut file, mut bytes) = (self.folder().join(WITNESS).open().ok()?, Vec::new());
         file.read_to_end(&mut bytes).ok()?;
         let (noted, sum) = bytes.split_last_chunk()?;
-        let own = birth(&file.metadata().ok()?);
+        let own = birth(&Status::of(&file).ok()?);
         (files::checksum(WITNESS, noted) == *sum).then(|| noted == own)
     }
 
     /// Whether it is a copy of another home, or of an earlier state of itself that had fewer dossiers.
     pub fn is_copy(&self) -> bool {
-        self.noted(FIRST_FOLDER).is_some_and(|it| Some(it) != self.present_folder())
+        let is_here =
+            |first: Vec<u8>| self.present_folder().is_some_and(|it| first.starts_with(&it));
+        self.noted(FIRST_FOLDER).is_some_and(|it| !is_here(it))
             || self.is_witness_original() == Some(false)
     }
 
@@ -124,14 +128,14 @@ impl Home {
     }
 
     fn recovered_at_ms(&self) -> Option<u64> {
-        changed_at_ms(&self.records().metadata(record::RECOVERED).ok()??)
+        changed_at_ms(&self.records().status(record::RECOVERED).ok()??)
     }
 
     /// When this copy was first opened where it is now. A time before the original was made is that of
     /// a new computer whose clock had yet to be set.
     fn first_opened_at_ms(&self) -> Option<u64> {
         let made_ms = u128::from_le_bytes(*self.noted(FIRST_FOLDER)?.last_chunk()?) / 1_000_000;
-        let opened_ms = changed_at_ms(&self.folder().join(PRESENT_FOLDER).metadata().ok()?)?;
+        let opened_ms = changed_at_ms(&self.folder().join(PRESENT_FOLDER).status().ok()?)?;
         let is_here = self.noted(PRESENT_FOLDER)? == self.present_place()?
             && self.is_witness_original() != Some(false);
         (is_here && made_ms <= opened_ms.into()).then_some(opened_ms)
@@ -142,7 +146,7 @@ impl Home {
     }
 
     fn present_folder(&self) -> Option<Vec<u8>> {
-        self.records().directory.metadata().ok().as_ref().map(birth)
+        self.records().directory.status().ok().as_ref().map(birth)
     }
 
     /// A backup may be opened to check it, and only much later be moved into the original's place.

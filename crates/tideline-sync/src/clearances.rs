@@ -24,6 +24,12 @@ impl<D: Disk> Replica<D> {
         }
     }
 
+    /// Says that until then the host's line is wanted for another dossier. Partners are told to ask
+    /// before they send a bulk, which holds that back for a round trip. Notices come as ever.
+    pub fn note_busy_line(&mut self, until: Millis) {
+        self.line_busy_until = until;
+    }
+
     /// Clears the partners who should wait no longer, and pings one of the others if that is due.
     pub(crate) fn clear_senders(&mut self, now: Millis) {
         // An outsider must not learn from a wait that others are writing.
@@ -59,8 +65,10 @@ impl<D: Disk> Replica<D> {
 
     /// Whether some partner is known to be bringing a bulk, or probably is because we have been away.
     pub(crate) fn is_receiving_bulk(&self, now: Millis) -> bool {
-        self.senders(now)
-            .any(|(sender, it)| it.has_bulk || sender.may_owe_anything() && self.is_returning())
+        now < self.line_busy_until
+            || self
+                .senders(now)
+                .any(|(sender, it)| it.has_bulk || sender.may_owe_anything() && self.is_returning())
     }
 
     fn has_waited_enough(&self, waiter: &Waiter, now: Millis) -> bool {

@@ -38,9 +38,9 @@ pub(crate) fn put_pack(pack: &[u8], out: &mut Vec<u8>) {
 /// Ends a zstd block after each section. Blocks have their own Huffman codes, and one that is shared
 /// with random signatures would leave prose almost as long as it was.
 fn compress(pack: &[u8]) -> io::Result<Vec<u8>> {
-    let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
+    let mut encoder = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
     encoder.set_pledged_src_size(Some(pack.len() as u64))?;
-    for section in Pack::sections(pack).unwrap_or([pack, &[], &[]]) {
+    for section in Pack::sections(pack).unwrap_or_else(|_| vec![pack]) {
         encoder.write_all(section)?;
         encoder.flush()?;
     }

@@ -16,9 +16,9 @@ use crate::{
 impl<D: Disk> Replica<D> {
     /// How a peer is treated.
     pub fn access(&self, peer: Key) -> Access {
-        // With no roster there is nothing to give away. Any later, and damage would open the door.
-        let is_believed = self.dossier.graph().ledger().is_empty();
-        let is_member = is_believed || self.dossier.permissions().roster.role(peer).is_some();
+        // With no roster there is nothing to give away. Notices make one, and text may wait bare with them.
+        let permissions = self.dossier.permissions();
+        let is_member = permissions.ledger.is_empty() || permissions.roster.role(peer).is_some();
         let is_member = is_member && !self.soundness.barred_by_host().contains(&peer);
         if is_member && !self.is_barred(peer) { Access::Member } else { Access::Outsider }
     }

@@ -59,6 +59,7 @@ impl<D: Disk> Replica<D> {
         let mut session = Session::new(peer, self.access(peer), opening, round_trip, now);
         session.delivered = self.dossier.graph().whole();
         self.sessions.remove(&peer);
+        self.tree.forget(peer);
         match opening {
             Opening::Accepted => {}
             Opening::Woken => session.restart(self.local(now), Request::Everything),
@@ -136,8 +137,10 @@ impl<D: Disk> Replica<D> {
 
     pub(crate) fn local(&self, now: Millis) -> Local<'_> {
         Local {
+            dossier: &self.dossier,
             me: self.signer.key(),
             signer: &self.signer,
+            pasts: &self.pasts,
             bare: &self.bare,
             witnessed: &self.witnessed,
             graph: self.dossier.graph(),
@@ -157,6 +160,7 @@ impl<D: Disk> Replica<D> {
             is_receiving_bulk: self.is_receiving_bulk(now),
             lateness: self.load.lateness(),
             slack: self.load.slack,
+            turn_at: self.load.turn_at,
             now,
         }
     }
@@ -219,11 +223,8 @@ impl<D: Disk> Replica<D> {
                 let work = pack.work();
                 let handled =
                     self.handle_pack(Arrival { peer, epoch, spare, pack }, is_interrupted, now);
-                if let Some(session) = self.sessions.get_mut(&peer)
-                    && !matches!(handled, Ok(Handled::PutAside(_)))
-                    && session.download.on_pack(work, now)
-                {
-                    self.sessions.values_mut().for_each(|it| it.download.end_excuses());
+                if !matches!(handled, Ok(Handled::PutAside(_))) {
+                    self.note_pack(peer, work, now);
                 }
                 handled
             }
@@ -239,6 +240,13 @@ impl<D: Disk> Replica<D> {
         self.hear_trustee(peer, false);
         self.pull_news(now);
         handled
+    }
+
+    /// Notes that a pack of so much work has come, whatever became of it.
+    pub(crate) fn note_pack(&mut self, peer: Key, work: u64, now: Millis) {
+        if self.sessions.get_mut(&peer).is_some_and(|it| it.download.on_pack(work, now)) {
+            self.sessions.values_mut().for_each(|it| it.download.end_excuses());
+        }
     }
 
     fn handle_message(
@@ -354,12 +362,7 @@ impl<D: Disk> Replica<D> {
             is_first_copy: self.is_copying_from(peer),
         };
         let why = match self.take(pack, delivery, is_interrupted, now) {
-            Ok(new) => {
-                if let Some(since) = repairs_since.filter(|_| new > 0) {
-                    self.blame_parent(since, now);
-                }
-                return Ok(self.follow_up(peer, pack, new, now));
-            }
+            Ok(new) => return Ok(self.follow_up(peer, pack, (new, repairs_since), now)),
             Err(NotTaken::Refused(Refusal::Interrupted)) => {
                 let content = Content::Pack { epoch, spare, pack: arrival.pack };
                 return Ok(Handled::PutAside(Incoming { content }));
@@ -392,8 +395,18 @@ impl<D: Disk> Replica<D> {
         Ok(Handled::NoNews)
     }
 
-    /// Tells a session that its pack was taken, and applies whatever was waiting for it.
-    fn follow_up(&mut self, peer: Key, pack: &VerifiedPack, new: u32, now: Millis) -> Handled {
+    /// Tells a session that its pack was taken, and applies whatever was waiting for it. So many of its
+    /// operations were `new`, and it may be one that [repairs](crate::tree) the tree.
+    pub(crate) fn follow_up(
+        &mut self,
+        peer: Key,
+        pack: &VerifiedPack,
+        (new, repairs_since): (u32, Option<Millis>),
+        now: Millis,
+    ) -> Handled {
+        if let Some(since) = repairs_since.filter(|_| new > 0) {
+            self.blame_parent(since, now);
+        }
         let graph = self.dossier.graph();
         let Some(session) = self.sessions.get_mut(&peer) else { return Handled::NoNews };
         session.on_taken(graph, pack, new);
@@ -401,6 +414,7 @@ impl<D: Disk> Replica<D> {
         let is_news = is_mostly_new(graph, pack, &mut session.delivered)
             && session.orphans.work() <= 4 * pack.work();
         if new > 0 {
+            session.fetch.pushed_at = now;
             if pack.signed_in(graph).any(|op| graph.author(op) != peer) {
                 session.fetch.on_relayed(now);
             }
@@ -486,6 +500,12 @@ impl<D: Disk> Replica<D> {
         Some(message)
     }
 
+    /// The same for a host that may send the peer nothing yet, but wants its work. No operation is in any of
+    /// these, and the rest waits for [`Replica::poll_message`].
+    pub fn poll_asking(&mut self, peer: Key) -> Option<Message> {
+        self.sessions.get_mut(&peer)?.poll_asking()
+    }
+
     /// If `peer` is an outsider and some members are connected: the user's latest permission operations,
     /// as far as none of those members is known to hold them.
     fn unshared_for(&self, peer: Key) -> Vec<Op> {
@@ -517,7 +537,7 @@ impl<D: Disk> Replica<D> {
             .chain(room)
             .chain(self.next_clearance(now))
             .chain(self.next_overdue(now))
-            .chain(self.next_tree_review())
+            .chain(self.next_tree_review(now))
             .chain(self.notice_pacer.retry_at)
             .chain(self.next_relay(now))
             .chain(self.next_bare_retry())
@@ -528,6 +548,12 @@ impl<D: Disk> Replica<D> {
     /// can. Whatever would be done for want of an answer is put off by as much.
     pub fn set_slack(&mut self, slack: Millis) {
         self.load.slack = slack;
+    }
+
+    /// Has summaries sent at this time, and every four seconds from it. If that is just before the host
+    /// pings its connections, they take the pings' place.
+    pub fn set_turn(&mut self, at: Millis) {
+        self.load.turn_at = Some(at);
     }
 
     /// Does whatever has fallen due.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tideline_core::{
     Key, Pack,
-    graph::{Cut, Graph},
+    graph::{Cut, Graph, Piece},
 };
 
 use crate::{Access, Disk, Millis, Replica, bucket::Bucket, limits};
@@ -71,8 +71,11 @@ pub(crate) fn is_mostly_new(graph: &Graph, pack: &Pack, delivered: &mut Cut) -> 
     let before = delivered.clone();
     pack.signed_in(graph).for_each(|op| delivered.insert(graph, op));
     let new = delivered.count_beyond(graph, &before);
-    let new_bytes: u64 = graph.pieces_between(&before, delivered).map(|piece| piece.size()).sum();
-    new > 0
-        && pack.operations() <= 2 * new
-        && pack.size_bytes() as u64 <= 4 * new_bytes + PACK_OVERHEAD_BYTES
+    let mut worth = PACK_OVERHEAD_BYTES;
+    let mut pieces = graph.pieces_between(&before, delivered);
+    let is_paid_for = |piece: Piece| {
+        worth += 4 * piece.size();
+        pack.size_bytes() as u64 <= worth
+    };
+    new > 0 && pack.operations() <= 2 * new && pieces.any(is_paid_for)
 }

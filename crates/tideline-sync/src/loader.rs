@@ -1,6 +1,6 @@
 //! Rebuilding a dossier from its blocks, in the order in which they were stored.
 
-use tideline_core::{Batch, Block, Dossier, Op, OpId, Refusal, Restore};
+use tideline_core::{Batch, Block, Dossier, Op, OpId, Outline, Refusal, Restore};
 
 use crate::{
     Inventory, Position,
@@ -15,10 +15,19 @@ pub struct Loader {
     index: BlockIndex,
     soundness: Soundness,
     manifest: Manifest,
+    awaited: Option<Awaited>,
     /// The snapshot, while it is standing in for the blocks.
     restoring: Option<Restore>,
     restored: Option<Op>,
     is_misled: bool,
+}
+
+/// A snapshot that may still be being read.
+struct Awaited {
+    /// How many of its operations are not in these blocks.
+    uncovered: u32,
+    outlines: Vec<(Position, Outline)>,
+    wait: Box<dyn FnOnce() -> Option<Restore> + Send>,
 }
 
 impl Loader {
@@ -30,6 +39,7 @@ impl Loader {
             index,
             soundness: Soundness::default(),
             manifest: Manifest::default(),
+            awaited: None,
             restoring: None,
             restored: None,
             is_misled: false,
@@ -43,9 +53,20 @@ impl Loader {
         Self { restoring, ..Self::new(dossier) }
     }
 
+    /// The same with a snapshot that ends at `end`, and that another thread is reading. It is waited for
+    /// only once the blocks that it covers have been given.
+    pub fn awaiting_snapshot(
+        dossier: OpId,
+        end: Op,
+        wait: impl FnOnce() -> Option<Restore> + Send + 'static,
+    ) -> Self {
+        let awaited = Awaited { uncovered: end.0, outlines: Vec::new(), wait: Box::new(wait) };
+        Self { awaited: Some(awaited), ..Self::new(dossier) }
+    }
+
     /// Whether the snapshot turned out not to fit the blocks. If so, start again without it.
     pub fn is_misled(&self) -> bool {
-        self.is_misled || self.restoring.is_some()
+        self.is_misled || self.restoring.is_some() || self.awaited.is_some()
     }
 
     /// How many operations the snapshot stood in for.
@@ -65,11 +86,31 @@ impl Loader {
 
     /// Takes the next block, whose checksum the host has checked.
     pub fn block(&mut self, position: Position, pack: &[u8]) {
+        if let Some(mut awaited) = self.awaited.take() {
+            if let Some(outline) =
+                Outline::of(pack).ok().filter(|it| it.operations() < awaited.uncovered)
+            {
+                awaited.uncovered -= outline.operations();
+                awaited.outlines.push((position, outline));
+                self.awaited = Some(awaited);
+                return;
+            }
+            self.restoring = self.catch_up(awaited);
+            self.is_misled = self.restoring.is_none();
+        }
         match self.restoring.take() {
             Some(restore) => self.is_misled = self.restore(restore, position, pack).is_err(),
             None if self.is_misled => {}
             None => self.replay(position, pack),
         }
+    }
+
+    fn catch_up(&mut self, Awaited { outlines, wait, .. }: Awaited) -> Option<Restore> {
+        let mut restore = wait()?;
+        for (position, outline) in outlines {
+            self.index.tail.push((position, restore.feed_outline(&outline).ok()?));
+        }
+        Some(restore)
     }
 
     fn restore(

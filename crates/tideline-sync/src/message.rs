@@ -6,7 +6,7 @@ use tideline_core::{
     graph::Name,
 };
 
-use crate::{Bare, Millis, Notice, compression, limits};
+use crate::{Abilities, Bare, Millis, Notice, compression, limits};
 
 /// The first byte of a frame.
 pub(crate) mod tag {
@@ -33,6 +33,7 @@ pub(crate) mod tag {
     pub const NOTICES_WITH_BARE: u8 = 20;
     pub const COMPRESSED_WITH_BARE: u8 = 21;
     pub const GOT_TIPS: u8 = 48;
+    pub const FOUND: u8 = 49;
     pub const PLACE: u8 = 64;
 }
 
@@ -61,19 +62,26 @@ pub struct Tips {
     /// The sender is receiving a bulk from someone else, so ask before sending one.
     pub busy: bool,
     /// The end of each branch that is not summarised, also to be answered as a [`Message::Probe`].
-    /// Only members are told.
+    /// Only members are told. Unless `careful`, most are [abridged](Name::abridged).
     pub names: Option<Query>,
+    /// A salt, and then the [pin](Name::pin) of each of those names that is abridged, if any is.
+    pub pins: Box<[u8]>,
     /// If these tips answer the receiver's: a bit for each of those names that is a tip of the
     /// sender's too, and is therefore left out of `names`.
     pub same: Vec<u8>,
+    /// Unless these tips answer the receiver's: a few earlier permission operations. A receiver who lacks
+    /// the tip of such a log would otherwise send notices of all of it ahead of any pack.
+    pub earlier: Box<[Name]>,
     /// The ends of the other branches.
     pub summary: TipSummary,
     /// The sponsors whose allowance is used up, so that their excluded work would be declined.
-    pub no_room_for: Vec<Key>,
+    pub no_room_for: Box<[Key]>,
     /// Some tips that the sender's disk has lost. They are wanted even if they are set aside.
-    pub lost: Vec<Name>,
+    pub lost: Box<[Name]>,
     /// The tips of the work that the sender has set aside and would still take more of.
-    pub set_aside: Vec<Name>,
+    pub set_aside: Box<[Name]>,
+    /// What the sender can do beyond the protocol.
+    pub abilities: Abilities,
 }
 
 /// The tips of logs that are crowded, or have nothing essential. Each list deals its tips out by the
@@ -157,6 +165,17 @@ pub struct Place {
     pub hops: u8,
     /// What the receiver is to it.
     pub tie: Tie,
+    /// How many members on that way are behind with their work, itself included.
+    pub laggards: u8,
+    /// Whether it is behind, and would have the receiver's edits seldom, since nobody waits for it to pass them on.
+    pub rests: bool,
+}
+
+impl Place {
+    /// That of a root which keeps up.
+    pub fn of_root(root: Key) -> Self {
+        Self { root, hops: 0, tie: Tie::None, laggards: 0, rests: false }
+    }
 }
 
 /// What one member is to another in the spanning tree.
@@ -185,6 +204,9 @@ pub enum Message {
     Got(Vec<Name>),
     /// The same for tips that the receiver named in the query with this number, a bit for each.
     GotTips(u32, Vec<u8>),
+    /// The digest of the operations that the sender has taken some of the receiver's tips for: those
+    /// with a bit, in the query with this number. It shows whether an abridged name has misled it.
+    Found(u32, Vec<u8>, Digest),
     /// Asks for these, with their past.
     Pull(Vec<Name>),
     /// Operations.
@@ -266,6 +288,9 @@ impl Message {
                 out.put_list(&tips.no_room_for, |key, out| out.put(&key.0));
                 out.put_list(&tips.lost, Name::encode);
                 out.put_list(&tips.set_aside, Name::encode);
+                out.put_list(&tips.earlier, Name::encode);
+                out.put_number(tips.abilities.0);
+                out.put_bytes(&tips.pins);
             }
             Self::Probe(query) => query.encode(tagged(tag::PROBE, out)),
             Self::Holds(number, bits) => {
@@ -277,7 +302,12 @@ impl Message {
                 tagged(tag::GOT_TIPS, out).put_number(*number);
                 out.put_bytes(bits);
             }
-            Self::Pull(names) => tagged(tag::PULL, out).put_list(names, Name::encode),
+            Self::Found(number, bits, digest) => {
+                tagged(tag::FOUND, out).put_number(*number);
+                out.put_bytes(bits);
+                out.put(&digest.0);
+            }
+            Self::Pull(names) => Name::encode_all(names, tagged(tag::PULL, out)),
             Self::Pack { epoch, spare, bytes } => {
                 tagged(tag::PACK, out).put_number(*epoch);
                 out.put_option(*spare, |key, out| out.put(&key.0));
@@ -307,9 +337,9 @@ impl Message {
                 out.put_bytes(&vec![0; *padding]);
             }
             Self::Pong(padding) => tagged(tag::PONG, out).put_bytes(&vec![0; *padding]),
-            Self::Place(Place { root, hops, tie }) => {
+            Self::Place(Place { root, hops, tie, laggards, rests }) => {
                 tagged(tag::PLACE, out).put(&root.0);
-                out.put(&[*hops, *tie as u8]);
+                out.put(&[*hops, *tie as u8, *laggards, (*rests).into()]);
             }
         }
         frame
@@ -323,6 +353,31 @@ impl Message {
                 Self::decode(frame),
                 Ok(Self::Tips(Tips { epoch: 0, .. }) | Self::Presence(_))
             )
+    }
+
+    /// Whether a frame says that its sender has nothing more for a catch-up.
+    pub fn ends_catch_up(frame: &[u8]) -> bool {
+        match frame.first() {
+            Some(&tag::HELLO) => {
+                Hello::decode_head(&mut Reader::new(frame)).is_ok_and(|it| it.dormant)
+            }
+            first => first == Some(&tag::FLUSHED),
+        }
+    }
+
+    /// Whether it only says what its sender holds or wants, or times the line.
+    pub(crate) fn only_asks(&self) -> bool {
+        use Message::*;
+        let tells_holdings = matches!(self, Hello(_) | Tips(_) | Got(_) | GotTips(..) | Digest(_));
+        let answers =
+            matches!(self, Holds(..) | Found(..) | Heard(_) | Stored(_) | Declined { .. });
+        let asks = matches!(self, Probe(_) | Pull(_) | ClearToSend | Place(_));
+        tells_holdings || answers || asks || matches!(self, Ping { .. } | Pong(_))
+    }
+
+    /// Whether a frame says that it is [`Message::Tips`].
+    pub fn is_tips(frame: &[u8]) -> bool {
+        frame.first() == Some(&tag::TIPS)
     }
 
     /// Whether a frame is of a kind that may come by a lane.
@@ -385,19 +440,23 @@ impl Message {
                 names: from.option(Query::decode)?,
                 same: bits(from)?,
                 summary: TipSummary { essential: digests(from)?, excluded: digests(from)? },
-                no_room_for: from.list(
-                    limits::DECLINED_SPONSORS,
-                    "a list of sponsors",
-                    Key::decode,
-                )?,
-                lost: from.list(limits::LOST_TIPS, "a list of lost tips", Name::decode)?,
-                set_aside: from.list(limits::SET_ASIDE_TIPS, "a list of tips", Name::decode)?,
+                no_room_for: from
+                    .list(limits::DECLINED_SPONSORS, "a list of sponsors", Key::decode)?
+                    .into(),
+                lost: from.list(limits::LOST_TIPS, "a list of lost tips", Name::decode)?.into(),
+                set_aside: from
+                    .list(limits::SET_ASIDE_TIPS, "a list of tips", Name::decode)?
+                    .into(),
+                earlier: from.list(limits::EARLIER_NAMES, "a list of names", Name::decode)?.into(),
+                abilities: Abilities(from.number()?),
+                pins: from.bytes(limits::PINS_BYTES, "a list of pins")?.into(),
             }),
             tag::PROBE => Self::Probe(Query::decode(from)?),
             tag::HOLDS => Self::Holds(from.number()?, bits(from)?),
             tag::GOT => Self::Got(names(from)?),
             tag::GOT_TIPS => Self::GotTips(from.number()?, bits(from)?),
-            tag::PULL => Self::Pull(names(from)?),
+            tag::FOUND => Self::Found(from.number()?, bits(from)?, Digest::decode(from)?),
+            tag::PULL => Self::Pull(Name::decode_all(from, limits::NAMES)?),
             tag::PACK => Self::Pack {
                 epoch: from.number()?,
                 spare: from.option(Key::decode)?,
@@ -443,6 +502,8 @@ impl Message {
                 tie: *[Tie::None, Tie::Parent, Tie::Child]
                     .get(usize::from(from.byte()?))
                     .ok_or(Malformed::Unknown("tie"))?,
+                laggards: from.byte()?,
+                rests: from.flag()?,
             }),
             _ => return Err(Malformed::Unknown("kind of message")),
         };
@@ -525,11 +586,11 @@ impl End {
 impl Query {
     fn encode(&self, out: &mut Vec<u8>) {
         out.put_number(self.number);
-        out.put_list(&self.names, Name::encode);
+        Name::encode_all(&self.names, out);
     }
 
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self { number: from.number()?, names: names(from)? })
+        Ok(Self { number: from.number()?, names: Name::decode_all(from, limits::NAMES)? })
     }
 }
 

@@ -3,14 +3,14 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tideline_core::{Founding, Key, Setting};
+use tideline_core::{Founding, Key, OpId, Setting};
 use tideline_node::Unreadable;
 use tideline_store::record;
 use utoipa::ToSchema;
 
 use crate::{
-    ChangeHubs, Problem, Role, Service, fingerprint::fingerprint, history::extract::is_extract,
-    lookup, service::random_bytes,
+    ChangeHubs, Kind, Problem, Role, Service, card_text::CardText, fingerprint::fingerprint,
+    history::extract::is_extract, lookup, permissions::admission::Entrant, service::random_bytes,
 };
 
 /// Whose peer this is.
@@ -20,6 +20,9 @@ pub struct Identity {
     pub key: String,
     /// Their key as words, which an admin can check with them before giving them a role.
     pub fingerprint: String,
+    /// Their address: what a colleague gives `join-all`, to fetch the dossiers that the two share.
+    #[serde(default)]
+    pub peer: String,
     /// The name that they go by in dossiers that they make. Elsewhere, an admin names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
@@ -52,6 +55,9 @@ pub struct Summary {
     pub role: Option<Role>,
     /// How many operations are here.
     pub operations: u32,
+    /// How many people this peer treats as members.
+    #[serde(default)]
+    pub members: u32,
     /// Whether the first copy is complete.
     pub complete: bool,
     /// Whether it is instead just what an outsider has read from part of a history, such as evidence.
@@ -62,6 +68,24 @@ pub struct Summary {
     /// Why it cannot be opened, if it cannot. Only its id and its last name are then known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unreadable: Option<String>,
+}
+
+impl Summary {
+    /// That of a dossier which has yet to be loaded, or whose load has ended in a `failure`.
+    pub(crate) fn unknown(id: OpId, name: Option<String>, failure: Option<Problem>) -> Self {
+        Self {
+            id: id.to_string(),
+            name,
+            moved_to: None,
+            role: None,
+            operations: 0,
+            members: 0,
+            complete: false,
+            extract: false,
+            damaged: failure.is_some(),
+            unreadable: failure.map(|it| it.cause),
+        }
+    }
 }
 
 impl fmt::Display for Summary {
@@ -84,7 +108,7 @@ pub struct NewDossier {
     pub trustees: Vec<String>,
     /// How many trustees carry a motion. By default, a majority.
     pub quorum: Option<u32>,
-    /// The addresses of the hubs to list.
+    /// The addresses of the hubs to list. By default, two of the pool.
     #[serde(default)]
     pub hubs: Vec<String>,
 }
@@ -104,7 +128,8 @@ pub async fn identity(service: &Service) -> Result<Identity, Problem> {
     let (key, fingerprint) = (key.to_string(), fingerprint(key));
     let is_phrase_unwritten =
         is_sealed && service.peer.home().records().contains(record::PHRASE_UNWRITTEN)?;
-    Ok(Identity { key, fingerprint, name, is_sealed, uses_keychain, is_phrase_unwritten })
+    let peer = service.peer.own_ticket().to_string();
+    Ok(Identity { key, fingerprint, peer, name, is_sealed, uses_keychain, is_phrase_unwritten })
 }
 
 /// Sets the name that this person goes by in dossiers that they make.
@@ -128,12 +153,19 @@ pub async fn list(service: &Service) -> Result<Vec<Summary>, Problem> {
 pub async fn create(service: &Service, request: NewDossier) -> Result<Created, Problem> {
     lookup::new_name(&request.name)?;
     let me = service.peer.key();
-    let founding = request.founding(me)?;
-    let hubs = ChangeHubs { add: request.hubs, remove: Vec::new() }.applied_to(&[])?;
-    let mut settings = vec![Setting::Title(request.name)];
+    let founding = request.founding(service).await?;
+    let add = match request.hubs.is_empty() {
+        true => crate::pool::place(crate::pool::pool(service).await?.hubs, me, &request.name),
+        false => request.hubs.clone(),
+    };
+    let hubs = ChangeHubs { add, remove: Vec::new() }.applied_to(&[])?;
+    let mut settings = vec![Setting::Title(request.name.clone())];
     settings.extend(service.own_name().map(|name| Setting::PersonName(me, name)));
     settings.extend(hubs.into_iter().map(|hub| Setting::Hub(hub, true)));
     let dossier = service.peer.create(founding, settings).await?.to_string();
+    let cards =
+        request.admins.iter().chain(&request.trustees).filter_map(|it| CardText::find(it)?.ok());
+    service.admit_founders(&dossier, service.own_card().into_iter().chain(cards).collect()).await?;
     Ok(Created { dossier })
 }
 
@@ -146,44 +178,40 @@ pub async fn focus(service: &Service, dossier: &str) -> Result<(), Problem> {
 impl Service {
     /// The dossiers, by name.
     pub(crate) async fn summaries(&self) -> Result<Vec<Summary>, Problem> {
-        let describe = |summary: tideline_node::Summary| Summary {
-            id: summary.id.to_string(),
-            name: summary.title,
-            moved_to: summary.moved_to.map(|id| id.to_string()),
-            role: summary.role.map(Role::from),
-            operations: summary.operations,
-            complete: summary.complete,
-            extract: !summary.complete
-                && is_extract(&self.peer.home().dossier_records(&summary.id.0), summary.operations),
-            damaged: summary.damaged,
-            unreadable: None,
-        };
-        let describe_unreadable = |Unreadable { id, title, error }| Summary {
-            id: id.to_string(),
-            name: title,
-            moved_to: None,
-            role: None,
-            operations: 0,
-            complete: false,
-            extract: false,
-            damaged: true,
-            unreadable: Some(Problem::from(error).cause),
-        };
-        let (readable, unreadable) = self.peer.listing().await;
+        let describe = |summary| self.describe_summary(summary);
+        let describe_unreadable =
+            |Unreadable { id, title, error }| Summary::unknown(id, title, Some(error.into()));
+        let (readable, unreadable) = self.peer.glance().await;
         let mut summaries = Vec::from_iter(readable.into_iter().map(describe));
         summaries.extend(unreadable.into_iter().map(describe_unreadable));
         summaries.sort_by_cached_key(|it| it.name.as_deref().map(natural_order));
         Ok(summaries)
     }
 
+    pub(crate) fn describe_summary(&self, summary: tideline_node::Summary) -> Summary {
+        Summary {
+            id: summary.id.to_string(),
+            name: summary.title,
+            moved_to: summary.moved_to.map(|id| id.to_string()),
+            role: summary.role.map(Role::from),
+            operations: summary.operations,
+            members: summary.members.len() as u32,
+            complete: summary.complete,
+            extract: !summary.complete
+                && is_extract(&self.peer.home().dossier_records(&summary.id.0), summary.operations),
+            damaged: summary.damaged,
+            unreadable: None,
+        }
+    }
+
     /// A name that the disk cannot read is only forgotten. Commands find a peer by asking who it is.
-    fn own_name(&self) -> Option<String> {
+    pub(crate) fn own_name(&self) -> Option<String> {
         String::from_utf8(self.peer.home().records().get(record::NAME).ok()??).ok()
     }
 }
 
 /// A key that puts "Matter 2" before "matter 10": each run of digits by its length, and then by itself.
-fn natural_order(name: &str) -> Vec<(usize, String)> {
+pub(crate) fn natural_order(name: &str) -> Vec<(usize, String)> {
     let chars = Vec::from_iter(name.to_lowercase().chars());
     let part = |run: &[char]| match run[0].is_ascii_digit() {
         true => {
@@ -196,9 +224,31 @@ fn natural_order(name: &str) -> Vec<(usize, String)> {
 }
 
 impl NewDossier {
-    fn founding(&self, me: Key) -> Result<Founding, Problem> {
+    async fn founding(&self, service: &Service) -> Result<Founding, Problem> {
+        let typed = self.admins.iter().chain(&self.trustees);
+        let mut cards = typed.filter_map(|it| CardText::find(it)).collect::<Result<Vec<_>, _>>()?;
+        cards.extend(service.own_card());
+        service.peer.glance().await;
+        let (me, unfit) =
+            (service.peer.key(), service.unfit_keys(cards.iter().map(|it| it.keys())));
         let add = |mut keys: Vec<Key>, typed: &String| {
-            let key = lookup::key(typed)?;
+            // One key of each person is a founder: this one, or her first that is not lost.
+            let given = Entrant::read(typed, None)?.keys;
+            let hers = cards
+                .iter()
+                .map(|it| it.keys())
+                .find(|it| it.contains(&given[0]))
+                .unwrap_or(&given);
+            let usable = hers
+                .iter()
+                .find(|&it| *it == me)
+                .or(hers.iter().find(|it| hers.len() == 1 || !unfit.contains(it)));
+            let key = *usable.ok_or_else(|| {
+                Kind::Conflict.because(
+                    "each key on that card has been reported lost",
+                    "ask them for a new one",
+                )
+            })?;
             if !keys.contains(&key) {
                 keys.push(key);
             }

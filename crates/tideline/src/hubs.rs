@@ -7,14 +7,14 @@ use utoipa::ToSchema;
 
 use crate::{Kind, Problem, Service, Viewed, service::Desk};
 
-/// The hubs that a dossier's admins have listed.
+/// The hubs that a dossier's admins have listed, or those of the pool.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Hubs {
     /// Their addresses. Whoever has one can use that hub.
     pub hubs: Vec<String>,
 }
 
-/// Changes the list of a dossier's hubs.
+/// Changes the list of a dossier's hubs, or the pool.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ChangeHubs {
@@ -52,24 +52,34 @@ pub async fn change_hubs(
         }
         Ok(Hubs { hubs: listed(&desk.dossier().now()) })
     };
-    service.with(dossier, carry_out).await
+    service.with_complete(dossier, carry_out).await
 }
 
 impl ChangeHubs {
     /// The list as it would be after this change.
     pub(crate) fn applied_to(&self, listed: &[String]) -> Result<Vec<String>, Problem> {
+        self.applied_within(listed, ("a dossier", HUBS), "`tideline hubs DOSSIER`")
+    }
+
+    /// The same, for what has room for so many hubs, and is listed by this command.
+    pub(crate) fn applied_within(
+        &self,
+        listed: &[String],
+        (owner, most): (&str, usize),
+        command: &str,
+    ) -> Result<Vec<String>, Problem> {
         let mut hubs = listed.to_vec();
         for typed in &self.remove {
             match listed.iter().filter(|hub| is_meant_by(hub, typed)).count() {
                 0 => {
-                    let hint = "`tideline hubs DOSSIER` lists those that are";
+                    let hint = format!("{command} lists those that are");
                     return Err(Kind::NotFound.because(format!("{typed:?} is not listed"), hint));
                 }
                 1 => hubs.retain(|hub| !is_meant_by(hub, typed)),
                 // A hub that has lost its disk comes back in the same place under a new address.
                 _ => {
                     let cause = format!("more than one listed hub is at {typed}");
-                    let hint = "give the whole address, as `tideline hubs DOSSIER` prints it";
+                    let hint = format!("give the whole address, as {command} prints it");
                     return Err(Kind::Conflict.because(cause, hint));
                 }
             }
@@ -80,8 +90,8 @@ impl ChangeHubs {
                 hubs.push(hub);
             }
         }
-        if hubs.len() > HUBS && !self.add.is_empty() {
-            let cause = format!("a dossier can have at most {HUBS} hubs");
+        if hubs.len() > most && !self.add.is_empty() {
+            let cause = format!("{owner} can have at most {most} hubs");
             return Err(Kind::Conflict.because(cause, "remove one first"));
         }
         Ok(hubs)

@@ -13,6 +13,8 @@
 
 mod facade;
 
+pub mod backup;
+mod card_text;
 mod caveats;
 pub mod content;
 pub mod damage;
@@ -26,16 +28,24 @@ mod fingerprint;
 mod guessing;
 pub mod history;
 pub mod hubs;
+mod kept;
 pub mod keychain;
 mod lookup;
 pub mod moving;
 pub mod network;
+pub mod news;
+mod notes;
+mod other_programs;
+pub mod people;
 pub mod permissions;
+pub mod places;
+pub mod pool;
 mod problem;
 mod queues;
 pub mod reachability;
 mod recovery_phrase;
 pub mod sealing;
+pub mod search;
 mod service;
 mod sharing;
 pub mod status;
@@ -48,6 +58,8 @@ pub mod vouching;
 pub use facade::{
     Changes, Dossier, DossierId, Key, OperationId, Peer, PeerAddress, Ticket, Update, errors,
 };
+pub use notes::keep_notes;
+pub use other_programs::OtherProgram;
 pub use problem::{Kind, Problem};
 pub use service::{Service, Signed, Viewed, random_bytes, spell};
 pub use sharing::Limit;
@@ -56,7 +68,7 @@ pub use terms::{
 };
 pub use timeline::Position;
 
-use content::{Collisions, Document, Unfinished};
+use content::{Collisions, Decoded, Document, Unfinished};
 use damage::Damage;
 use dossiers::{Created, Summary};
 use history::{Ground, bundle};

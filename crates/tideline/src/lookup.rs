@@ -1,13 +1,15 @@
 //! From what a person typed to what they meant: a whole id, a name, or a unique start of an id.
 
+use std::ops::Range;
+
 use tideline_core::{
-    Document, Key, Op, OpId, View, appearance,
+    Char, Document, Key, Op, OpId, Permissions, Role, View, appearance,
     codec::Reader,
     graph::{Graph, Name},
-    limits,
+    limits, rule,
 };
 
-use crate::{Kind, Person, Problem, Standing};
+use crate::{Kind, Person, Problem, Standing, card_text::CardText};
 
 /// A dossier's name that is shorter than this is often the start of another dossier's id by chance.
 const DELIBERATE_PREFIX_DIGITS: usize = 4;
@@ -41,15 +43,33 @@ pub(crate) fn dossier<'a>(
 /// Anything else must fit exactly one person. Whoever's key starts with it is a candidate, and so is
 /// whoever's name so much as looks like it.
 pub(crate) fn person(view: &View, typed: &str) -> Result<Key, Problem> {
+    Ok(keys(view, typed)?[0])
+}
+
+/// The keys that are meant, with the highest first. A name or a card means all of a person's, and a key means that one.
+pub(crate) fn keys(view: &View, typed: &str) -> Result<Vec<Key>, Problem> {
     if is_whole_key(typed) {
-        return key(typed);
+        return Ok(vec![key(typed)?]);
+    } else if let Some(card) = CardText::find(typed).transpose()? {
+        let hers = card.keys().iter().flat_map(|&key| view.keys_of(key));
+        return Ok(Some(by_rank(view, hers))
+            .filter(|it| !it.is_empty())
+            .unwrap_or(vec![card.keys()[0]]));
     }
     // Keys are printed in one case, so `Dee` and `Ada` are names.
     let is_mixed_case = typed.contains(char::is_uppercase) && typed.contains(char::is_lowercase);
     let prefix = Prefix::read(if is_mixed_case { "" } else { typed });
     let everyone = view.permissions().roster.people().map(|(who, _)| who);
     let mut matches = Vec::from_iter(everyone.filter(|who| prefix.starts(&who.0)));
-    matches.extend(view.people_named_like(typed).filter(|who| !prefix.starts(&who.0)));
+    let mut named =
+        Vec::from_iter(view.people_named_like(typed).filter(|who| !prefix.starts(&who.0)));
+    if let Some(first) =
+        named.first().filter(|&&first| named.iter().all(|&it| view.are_one_person(first, it)))
+    {
+        let hers = by_rank(view, view.keys_of(*first));
+        named = Vec::from_iter(hers.into_iter().find(|it| named.contains(it)));
+    }
+    matches.append(&mut named);
     let describe = |&who: &Key| {
         let name = Person::of(view, who).name.map_or("no name".into(), |name| format!("“{name}”"));
         let standing = view.roster().standing(who).map(|it| format!(", {}", Standing::from(it)));
@@ -64,7 +84,28 @@ pub(crate) fn person(view: &View, typed: &str) -> Result<Key, Problem> {
         let hint = format!("the nearest is {}", describe(&who));
         return Err(Kind::NotFound.because(format!("no person here matches {typed:?}"), hint));
     }
-    Ok(who)
+    Ok(if prefix.starts(&who.0) { vec![who] } else { by_rank(view, view.keys_of(who)) })
+}
+
+/// Those of one person's `keys` that the dossier has named, each once: a trustee's, or one that could contest its
+/// removal, and then by role.
+pub(crate) fn by_rank(view: &View, keys: impl IntoIterator<Item = Key>) -> Vec<Key> {
+    let Permissions { ledger, roster, .. } = view.permissions();
+    let mut known = Vec::new();
+    for key in keys.into_iter().filter(|&key| ledger.names(key)) {
+        known.extend((!known.contains(&key)).then_some(key));
+    }
+    known.sort_by_key(|&key| {
+        let is_contestable =
+            roster.standing(key) == Some(rule::Standing::Removed(rule::Removal::Contestable));
+        std::cmp::Reverse((
+            roster.trustees().contains(&key),
+            roster.role(key) == Some(Role::Admin),
+            is_contestable,
+            roster.role(key),
+        ))
+    });
+    known
 }
 
 /// Whether this says who is meant beyond doubt, as a name or the start of a key cannot.
@@ -77,21 +118,19 @@ pub(crate) fn operation(graph: &Graph, typed: &str) -> Result<Op, Problem> {
     Ok(operations(graph, &[typed])?[0])
 }
 
-/// Finds operations. Looking for a keystroke, or for the start of any id, hashes the whole history, so
-/// all are looked for at once.
+/// Finds operations, all in one pass.
 pub(crate) fn operations(graph: &Graph, typed: &[impl AsRef<str>]) -> Result<Vec<Op>, Problem> {
     let typed = Vec::from_iter(typed.iter().map(AsRef::as_ref));
-    let checkpoint =
-        |typed: &&str| Vec::from_iter(typed.parse().ok().and_then(|id| graph.find_checkpoint(id)));
-    let mut matches = Vec::from_iter(typed.iter().map(checkpoint));
-    let sought = typed.iter().zip(&mut matches).filter(|(_, found)| found.is_empty());
-    let mut sought = Vec::from_iter(sought.map(|(typed, found)| (Prefix::read(typed), found)));
-    let scanned = if sought.is_empty() { Op(0) } else { graph.end() };
-    for (id, index) in graph.ids_of(Op(0)..scanned).zip(0..) {
-        for (prefix, found) in &mut sought {
-            if prefix.starts(&id.0) && found.len() <= CANDIDATES_LISTED {
-                found.push(Op(index));
-            }
+    let prefixes = Vec::from_iter(typed.iter().map(|it| Prefix::read(it)));
+    let (mut is_wanted, mut matches) = (vec![false; 1 << 16], vec![Vec::new(); typed.len()]);
+    prefixes.iter().for_each(|it| is_wanted[it.first_two_bytes()].fill(true));
+    let mut ids = graph.ids_beginning(|start| is_wanted[usize::from(u16::from_be_bytes(start))]);
+    let is_open = |(prefix, found): (&Prefix, &Vec<Op>)| found.len() < prefix.most_matches();
+    while prefixes.iter().zip(&matches).any(is_open)
+        && let Some((op, id)) = ids.next()
+    {
+        for (prefix, found) in prefixes.iter().zip(&mut matches) {
+            found.extend((prefix.starts(&id.0) && is_open((prefix, found))).then_some(op));
         }
     }
     let describe = |&op: &Op| format!("{:.16}", graph.id(op));
@@ -109,6 +148,12 @@ pub(crate) fn document(view: &View, name: &str) -> Result<Document, Problem> {
         let hint = "`tideline list DOSSIER` shows its documents";
         Kind::NotFound.because(format!("no document is called {name:?}"), hint)
     })
+}
+
+/// The root of the document that has this name or id.
+pub(crate) fn named_document(view: &View, name_or_id: &str) -> Result<Char, Problem> {
+    let by_id = name_or_id.parse().ok().and_then(|id| view.document_with_id(id));
+    Ok(by_id.map_or_else(|| document(view, name_or_id), Ok)?.root)
 }
 
 /// Reads what [`spell`](crate::spell) wrote.
@@ -172,6 +217,23 @@ impl Prefix {
     fn read(typed: &str) -> Self {
         let digits = typed.chars().map(|digit| digit.to_digit(16).map(|digit| digit as u8));
         Self(digits.collect::<Option<_>>().unwrap_or_default())
+    }
+
+    /// The values that the first two bytes of an id with these digits can have.
+    fn first_two_bytes(&self) -> Range<usize> {
+        let given = &self.0[..self.0.len().min(4)];
+        let first = given.iter().fold(0, |number, &digit| number << 4 | usize::from(digit));
+        let shift = 4 * (4 - given.len());
+        first << shift..(first + usize::from(!given.is_empty())) << shift
+    }
+
+    /// How many ids with these digits are worth finding.
+    fn most_matches(&self) -> usize {
+        match self.0.len() {
+            0 => 0,
+            64.. => 1,
+            _ => CANDIDATES_LISTED + 1,
+        }
     }
 
     fn starts(&self, id: &[u8; 32]) -> bool {

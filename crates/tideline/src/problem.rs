@@ -8,7 +8,7 @@ use tideline_net::{BindError, DialError};
 use tideline_node::{Decline, MailError, Obstacle};
 use utoipa::ToSchema;
 
-/// What to do about a peer, or a ticket, of another version.
+/// What to do about a ticket of another version.
 pub(crate) const SAME_VERSION: &str =
     "both of you must run the same version, so whoever has the older must update";
 
@@ -214,8 +214,8 @@ impl From<tideline_store::Error> for Problem {
             ),
             ForeignLog(_) => (
                 Kind::Failed,
-                "it was left as it is; use the key and the build that wrote it, or move it out of \
-                 the home and fetch the dossier again from a colleague",
+                "it was left as it is. If its home was sealed, bring the `.key` files that lay beside it \
+                 too. Otherwise use the key and the build that wrote it, or move it out of the home and fetch the dossier again from a colleague",
             ),
             Undecided(_) => (Kind::Failed, "check the disk, and look before you try again"),
             Damaged(_) => (Kind::Failed, "try again, and then run `tideline verify`"),
@@ -257,8 +257,13 @@ impl From<tideline_node::Error> for Problem {
             }
             Error::Bind(_) => (Kind::Failed, "check the addresses given to `tideline up`"),
             Error::Offline | Error::ShuttingDown => (Kind::Unreachable, "start `tideline up`"),
-            Error::Dial(DialError::OtherVersion)
-            | Error::Mailbox { why: MailError::OtherVersion, .. } => (Kind::Conflict, SAME_VERSION),
+            Error::Reloading => {
+                (Kind::Unreachable, "see whether it took effect, and if not, try again")
+            }
+            Error::Dial(DialError::OtherVersion(age))
+            | Error::Mailbox { why: MailError::OtherVersion(age), .. } => {
+                (Kind::Conflict, crate::other_programs::hint(age))
+            }
             Error::Dial(_) => (
                 Kind::Unreachable,
                 "check that their `tideline up` is running, with that key and at that address; \
@@ -295,6 +300,14 @@ impl From<tideline_node::Error> for Problem {
                 Kind::Conflict,
                 "have one of them fetch it first; or, to keep it only for the new dossier, run \
                  `tideline exhibits` on the old one with --destroy-for-ever, and then free it",
+            ),
+            Error::WantedAtHub => (
+                Kind::Unreachable,
+                "its holder's laptop has been asked to leave it at the hub when it is next on, so try again later",
+            ),
+            Error::RefusedAtHub(_) => (
+                Kind::Unreachable,
+                "`tideline members` says who that is, and whether you are still one. If you are, its holder's laptop has been asked to leave it afresh",
             ),
             Error::NoHolder => (
                 Kind::Unreachable,

@@ -7,9 +7,10 @@ use std::{
 };
 
 use tideline_core::OpId;
+use tideline_node::Error;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::Problem;
+use crate::{Problem, content::documents::backlog::Backlog};
 
 /// How many pieces of slow work one queue runs at once. Each keeps a version of a dossier in memory,
 /// and a limit that is well above the number of cores lets a quick view pass slow ones.
@@ -23,6 +24,7 @@ pub(crate) struct Queue {
     views: Arc<Semaphore>,
     /// Held from planning on a copy until the plan is signed.
     pub planning: tokio::sync::Mutex<()>,
+    pub backlog: Backlog,
 }
 
 impl Queues {
@@ -37,7 +39,8 @@ impl Queues {
 
 impl Default for Queue {
     fn default() -> Self {
-        Self { views: Arc::new(Semaphore::new(CONCURRENT_VIEWS)), planning: Default::default() }
+        let views = Arc::new(Semaphore::new(CONCURRENT_VIEWS));
+        Self { views, planning: Default::default(), backlog: Backlog::default() }
     }
 }
 
@@ -61,7 +64,11 @@ impl Queue {
             let _until_done = place;
             work();
         };
-        tokio::task::spawn_blocking(work).await.map_err(Problem::unexpected)
+        let Err(error) = tokio::task::spawn_blocking(work).await else { return Ok(()) };
+        let otherwise = Problem::unexpected(&error);
+        // Work on a copy that has lost a page of its snapshot is unwound with the reason.
+        let reason = error.try_into_panic().ok().and_then(|it| it.downcast::<Error>().ok());
+        Err(reason.map_or(otherwise, |it| (*it).into()))
     }
 }
 
@@ -70,6 +77,13 @@ mod tests {
     use std::sync::RwLock;
 
     use super::*;
+
+    #[tokio::test]
+    async fn work_that_meets_a_lost_page_says_so_and_speaks_of_no_panic() {
+        let unwind = || std::panic::resume_unwind(Box::new(Error::Reloading));
+        let outcome = Queues::default().of(OpId([1; 32])).run::<()>(unwind).await;
+        assert_eq!(outcome.unwrap_err().cause, Problem::from(Error::Reloading).cause);
+    }
 
     #[tokio::test]
     async fn a_dossier_whose_requests_all_hang_holds_up_no_other() {

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, View};
-use tideline_node::{Deposit, Hub, HubState, Peer};
+use tideline_node::{Deposit, Hub, HubState, MailError, Peer};
 use utoipa::ToSchema;
 
-use crate::{Person, count, deposits};
+use crate::{Person, count, deposits, other_programs};
 
 /// What to do about a proxy that fails.
 pub(crate) const PROXY_HINT: &str =
@@ -85,6 +85,8 @@ pub enum IsolationCause {
     HubsUnreachable,
     /// A colleague is connected to a hub, but not yet to this peer.
     ColleagueAtHub,
+    /// The only colleagues at a hub have programs of another protocol.
+    OtherVersions,
     /// A hub answers, and no colleague is connected to it.
     NobodyOnline,
 }
@@ -127,6 +129,10 @@ impl Reachability<'_> {
                  If other sites work from here, tell whoever runs it"
                     .into(),
             ),
+            (_, Some(why @ MailError::OtherVersion(age))) => Some(format!(
+                "work cannot be exchanged there, because {why}; {}",
+                other_programs::hint(age)
+            )),
             (_, Some(why)) => Some(format!("work cannot be exchanged there, because {why}")),
             _ => deposit.and_then(deposits::lack).map(String::from),
         };
@@ -185,7 +191,11 @@ impl Reachability<'_> {
             ),
             IsolationCause::ColleagueAtHub => (
                 "A colleague has been heard at the hub, but is not connected to you.".into(),
-                "This should pass in a few seconds. If it lasts, they may run another version of Tideline, or not yet know that you are a member.",
+                "This should pass in a few seconds. If it lasts, they may not yet know that you are a member.",
+            ),
+            IsolationCause::OtherVersions => (
+                "The colleagues who are online run a different version of Tideline.".into(),
+                "Whoever has the older must upgrade.",
             ),
             IsolationCause::NobodyOnline if self.deposits.is_empty() => (
                 "The relay answers, but no colleague is online.".into(),
@@ -207,13 +217,16 @@ impl Reachability<'_> {
         let members = || self.view.permissions().roster.members();
         let is_colleague = |(key, _): (Key, _)| key != self.peer.key();
         let states = Vec::from_iter(self.hubs_in_use().into_iter().map(|(_, state)| state));
+        let present = || members().map(|(key, _)| key).filter(|&key| self.peer.is_at_a_hub(key));
+        let others = self.peer.other_versions();
         match () {
             () if !self.is_online => IsolationCause::NotRunning,
             () if !members().any(is_colleague) => IsolationCause::Alone,
             () if !self.peer.is_roaming() => IsolationCause::Manual,
-            () if members().any(|(key, _)| self.peer.is_at_a_hub(key)) => {
+            () if present().any(|key| others.iter().all(|it| it.0 != key)) => {
                 IsolationCause::ColleagueAtHub
             }
+            () if present().next().is_some() => IsolationCause::OtherVersions,
             () if states.contains(&HubState::Connected) => IsolationCause::NobodyOnline,
             () if self.peer.lacks_network() => IsolationCause::NoNetwork,
             () if states.is_empty() => IsolationCause::NoHub,

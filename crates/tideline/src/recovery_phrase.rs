@@ -59,7 +59,7 @@ impl RecoveryPhrase {
     }
 }
 
-fn words_in(line: &str) -> Vec<String> {
+pub(crate) fn words_in(line: &str) -> Vec<String> {
     let line = as_seen(line).to_lowercase();
     line.split(|it: char| !it.is_alphabetic())
         .filter(|it| !it.is_empty())

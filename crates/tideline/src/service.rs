@@ -14,8 +14,10 @@ use utoipa::ToSchema;
 
 use crate::{
     Damage, Problem,
+    backup::Backups,
     content::surveys::Surveys,
     editor::session::Writers,
+    exhibits::tree::LastTree,
     lookup,
     network::Activity,
     permissions::quotas,
@@ -27,9 +29,14 @@ use crate::{
 pub struct Service {
     pub(crate) peer: Peer,
     pub(crate) activity: Arc<Activity>,
+    pub(crate) affairs: Arc<crate::people::Affairs>,
+    pub(crate) backups: Arc<Backups>,
     pub(crate) writers: Writers,
     pub(crate) surveys: Surveys,
+    pub(crate) shelving: Arc<crate::search::Shelving>,
+    pub(crate) notes: Arc<crate::notes::Notes>,
     pub(crate) queues: Queues,
+    pub(crate) last_tree: LastTree,
     /// For slow work that reads no text.
     general_queue: Arc<Queue>,
 }
@@ -38,12 +45,18 @@ impl Service {
     /// Serves this peer. It stays offline until [`Service::go_online`], or a request that needs the
     /// network.
     pub fn new(peer: Peer) -> Self {
+        peer.lend_on_closing(crate::news::note_closed);
         Self {
+            affairs: Arc::new(crate::people::Affairs::new(peer.home())),
             peer,
+            notes: Arc::default(),
+            shelving: Arc::default(),
             activity: Arc::default(),
+            backups: Arc::default(),
             writers: Writers::default(),
-            surveys: Surveys::default(),
+            surveys: Surveys::kept(),
             queues: Queues::default(),
+            last_tree: LastTree::default(),
             general_queue: Arc::default(),
         }
     }
@@ -51,6 +64,11 @@ impl Service {
     /// The home that it runs on.
     pub fn home(&self) -> &Home {
         self.peer.home()
+    }
+
+    /// How many dossiers are loaded.
+    pub fn dossiers_in_memory(&self) -> usize {
+        self.peer.open_dossiers().len()
     }
 
     /// Each change to a dossier from now on, and how many operations it has so far.
@@ -70,7 +88,7 @@ impl Service {
     }
 
     async fn find_by_name(&self, typed: &str) -> Result<OpId, Problem> {
-        let (summaries, unreadable) = self.peer.listing().await;
+        let (summaries, unreadable) = self.peer.glance().await;
         // A name passes to the dossier that its bearer has moved to, once that is here.
         let keeps_its_name = |old: &Summary| {
             let has_taken_it = |new: &Summary| {
@@ -115,6 +133,7 @@ impl Service {
     ) -> Result<Viewed<R>, Problem> {
         let copy = |desk: &mut Desk| Ok((desk.dossier().clone(), desk.open.flaw()));
         let (copy, flaw) = self.with(dossier, copy).await?;
+        let _in_hand = self.peer.take_in_hand(copy.id());
         self.queues.of(copy.id()).run(move || Ok(Viewed { value: answer(&copy)?, flaw })).await?
     }
 
@@ -130,7 +149,7 @@ impl Service {
         let queue = self.queues.of(self.find(dossier).await?);
         let _until_signed = queue.planning.lock().await;
         let copy = |desk: &mut Desk| desk.require(Role::Editor).map(|()| desk.dossier().clone());
-        let copy = self.with(dossier, copy).await?;
+        let copy = self.with_complete(dossier, copy).await?;
         let last = Op(copy.graph().end().0 - 1);
         let last_id = copy.graph().id(last);
         let counted = copy.now().counted_edits();
@@ -211,8 +230,62 @@ impl Service {
         dossier: &str,
         work: impl FnOnce(&mut Desk) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let (id, me) = (self.find(dossier).await?, self.peer.key());
+        self.with_id(self.find(dossier).await?, work).await
+    }
+
+    /// As [`Service::with`], for work that needs a complete copy, and so [awaits](Peer::await_completion) one.
+    pub(crate) async fn with_complete<T: Send + 'static>(
+        &self,
+        dossier: &str,
+        work: impl FnOnce(&mut Desk) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let id = self.find(dossier).await?;
+        self.peer.await_completion(id).await;
+        self.with_id(id, work).await
+    }
+
+    /// [Awaits](Peer::await_completion) a complete copy for a request that names a `stretch` of a document by its position and
+    /// length. Those were counted in the text that was here before, so it fails if the rest of the copy has changed that.
+    pub(crate) async fn await_same_text(
+        &self,
+        id: OpId,
+        document: &str,
+        stretch: (u32, u32),
+    ) -> Result<(), Problem> {
+        let half = self.peer.await_completion(id).await;
+        let Some(half) = half.filter(|_| stretch != (0, 0)) else { return Ok(()) };
+        let document = document.to_owned();
+        let compare = move |whole: &Dossier| {
+            let [before, after] = [&half, whole].map(|it| {
+                let view = it.now();
+                lookup::named_document(&view, &document).ok().map(|root| view.text(root))
+            });
+            let cause = "your copy was not complete, and that text has changed as the rest came";
+            (before == after)
+                .then_some(())
+                .ok_or_else(|| crate::Kind::Conflict.because(cause, "read it again, and retry"))
+        };
+        self.view(&id.to_string(), compare).await.map(drop)
+    }
+
+    /// As [`Service::with`], for a dossier that has been found.
+    pub(crate) async fn with_id<T: Send + 'static>(
+        &self,
+        id: OpId,
+        work: impl FnOnce(&mut Desk) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let me = self.peer.key();
         self.peer.with(id, move |open| work(&mut Desk { open, me, planned_on: None })).await?
+    }
+
+    /// As [`Service::with`], but ahead of the saves that are waiting.
+    pub(crate) async fn with_first<T: Send + 'static>(
+        &self,
+        dossier: &str,
+        work: impl FnOnce(&mut Desk) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (id, me) = (self.find(dossier).await?, self.peer.key());
+        self.peer.with_first(id, move |open| work(&mut Desk { open, me, planned_on: None })).await?
     }
 }
 
@@ -288,6 +361,12 @@ impl Desk<'_> {
             self.planned_on.iter().for_each(|version| author.recorder().planned_on(version));
             write(author)
         })?)
+    }
+
+    /// Runs `work`, whose edits are saved [together](OpenDossier::together).
+    pub fn together<T>(&mut self, work: impl FnOnce(&mut Desk) -> T) -> Result<T, Problem> {
+        let me = self.me;
+        Ok(self.open.together(|open| work(&mut Desk { open, me, planned_on: None }))?)
     }
 
     /// The receipt for `op`, which was just signed.

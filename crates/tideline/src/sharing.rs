@@ -17,24 +17,30 @@ pub struct Limit {
 impl Limit {
     /// Cuts a list of things that operations made.
     pub fn cut<T>(self, graph: &Graph, items: Vec<T>, made_by: impl Fn(&T) -> Op) -> Vec<T> {
-        let origin = |item: &T| (graph.author(made_by(item)), made_by(item));
+        let origin = |item: &T| origin_of(graph, made_by(item));
         share_out(items, self.limit.unwrap_or(usize::MAX), origin)
     }
 }
 
+/// The author of an operation, and its place in their log. Its handle would not do for that, since the
+/// forks of a log arrive in any order.
+pub(crate) fn origin_of(graph: &Graph, op: Op) -> (Key, u32) {
+    (graph.author(op), graph.position(op).1)
+}
+
 /// At most `limit` of `items`, in their order. Every author's first is taken before anyone's second,
-/// and so on. `origin` gives an item's author, and an operation that says how old it is.
+/// and so on. `origin` gives an item's [author and age](origin_of).
 pub(crate) fn share_out<T>(
     items: Vec<T>,
     limit: usize,
-    origin: impl Fn(&T) -> (Key, Op),
+    origin: impl Fn(&T) -> (Key, u32),
 ) -> Vec<T> {
     if items.len() <= limit {
         return items;
     }
-    let mut by_author = BTreeMap::<Key, Vec<(Op, usize)>>::new();
-    for (index, (author, op)) in items.iter().map(origin).enumerate() {
-        by_author.entry(author).or_default().push((op, index));
+    let mut by_author = BTreeMap::<Key, Vec<(u32, usize)>>::new();
+    for (index, (author, age)) in items.iter().map(origin).enumerate() {
+        by_author.entry(author).or_default().push((age, index));
     }
     let mut turns = Vec::with_capacity(items.len());
     for mut theirs in by_author.into_values() {
@@ -58,7 +64,7 @@ mod tests {
 
     #[test]
     fn the_same_are_taken_whichever_arrived_first() {
-        let origin = |&(author, op): &(u8, u32)| (Key([author; 32]), Op(op));
+        let origin = |&(author, op): &(u8, u32)| (Key([author; 32]), op);
         for items in [[(1, 0), (2, 1)], [(1, 1), (2, 0)]] {
             assert_eq!(share_out(items.into(), 1, origin), items[..1]);
         }
@@ -67,7 +73,7 @@ mod tests {
     #[test]
     fn a_flood_pushes_out_only_its_own_latest() {
         let items = vec![(1, 3), (1, 0), (1, 2), (2, 9), (1, 1), (2, 8)];
-        let origin = |&(author, op): &(u8, u32)| (Key([author; 32]), Op(op));
+        let origin = |&(author, op): &(u8, u32)| (Key([author; 32]), op);
         assert_eq!(share_out(items, 5, origin), [(1, 0), (1, 2), (2, 9), (1, 1), (2, 8)]);
     }
 }

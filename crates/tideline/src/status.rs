@@ -9,12 +9,10 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Alert, Damage, HubStatus, Isolation, Moved, Person, Problem, Role, Service, Standing,
     Unfinished, caveats,
-    content::misplaced::Layout,
-    content::repeats::Repeat,
-    content::rival_formats::FormatDispute,
     content::{count_waiting, cut_short, dismissed::Dismissed, surveys::Surveys},
     exhibits,
     history::extract::is_extract,
+    other_programs::OtherProgram,
     permissions::{alerts::Alerts, dead_ends, quotas, voice::Voice, waivers},
     reachability::Reachability,
     service::Desk,
@@ -73,8 +71,14 @@ pub struct Status {
     pub online: bool,
     /// The peers with which it is being synced.
     pub peers: Vec<Partner>,
+    /// Whether some of them are sent nothing until a hub has said who has been removed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_hubs: bool,
     /// Why there are none, and what to do about it.
     pub isolation: Option<Isolation>,
+    /// The members whose Tideline is too old or too new for this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_programs: Vec<OtherProgram>,
     /// The hubs that its admins have listed.
     pub hubs: Vec<HubStatus>,
     /// Why colleagues may have done more than this copy knows of, unless all that could say has been asked.
@@ -177,14 +181,14 @@ pub async fn status(
     let peer = service.peer.clone();
     let observe = move |desk: &mut Desk| {
         let (report, deposits) = (desk.open.report(), desk.open.deposits());
-        let lacks = Box::new(desk.open.lacks());
+        let (lacks, awaits_hubs) = (Box::new(desk.open.lacks()), desk.open.awaits_hubs());
         Ok((
             desk.dossier().clone(),
-            Circumstances { me, online, report, lacks, deposits, records, peer },
+            Circumstances { me, online, awaits_hubs, report, lacks, deposits, records, peer },
         ))
     };
     let (copy, circumstances) = service.with(dossier, observe).await?;
-    let surveys = service.surveys.clone();
+    let (surveys, struck) = (service.surveys.clone(), service.struck_keys());
     let (id, mut moves) = (copy.id(), None);
     if reach.moves != Some(false) {
         moves = Some(service.move_alerts(&id.to_string()).await?);
@@ -196,6 +200,7 @@ pub async fn status(
     let describe = move || {
         let mut status = survey(&copy, &surveys, circumstances, detail, waiting);
         status.alerts.extend(moves.iter().flat_map(|it| it.list(&copy)));
+        status.alerts.extend(crate::permissions::struck_keys::alerts(&copy, me, &struck));
         Voice { view: &copy.now(), me }.deal(&mut status.alerts);
         status.may_have_more_alerts = crate::permissions::alerts::fills_a_share(&status.alerts);
         status
@@ -207,6 +212,7 @@ pub async fn status(
 struct Circumstances {
     me: Key,
     online: bool,
+    awaits_hubs: bool,
     report: Report,
     lacks: Box<dyn FnOnce(&Dossier) -> Lacks + Send>,
     deposits: Vec<Deposit>,
@@ -221,7 +227,8 @@ fn survey(
     detail: Detail,
     waiting: Option<usize>,
 ) -> Status {
-    let Circumstances { me, online, report, lacks, deposits, records, peer } = circumstances;
+    let Circumstances { me, online, awaits_hubs, report, lacks, deposits, records, peer } =
+        circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
@@ -243,13 +250,7 @@ fn survey(
         set_aside: report.set_aside,
         held: report.held,
         review: waiting.map(|excluded_passages| Review {
-            collisions: surveys.places_at_hand(dossier).map(|places| {
-                let misplaced: usize = Layout::all(dossier, None).map(|it| it.marks().len()).sum();
-                places.len()
-                    + misplaced
-                    + FormatDispute::all(dossier, None).len()
-                    + Repeat::all(dossier, None, &places).len()
-            }),
+            collisions: surveys.count_at_hand(dossier),
             excluded_passages,
         }),
         unfinished: Unfinished::all(&view),
@@ -268,7 +269,9 @@ fn survey(
         disk_full: report.disk_full,
         online,
         peers: report.peers.iter().map(|progress| partner(&view, &peer, progress)).collect(),
+        awaits_hubs,
         isolation: report.peers.is_empty().then(|| network.isolation()),
+        other_programs: OtherProgram::all(&view, &peer),
         hubs: network.hubs(),
         doubt: None,
         alerts,

@@ -9,7 +9,7 @@
 //! Setting work aside changes none of them, since that work is loaded for any version in which it counted.
 //! A number comes to mean something else if the home is restored or fetched afresh.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 
 use serde::Serialize;
 use tideline_core::{
@@ -45,6 +45,10 @@ pub(crate) struct Order {
 }
 
 impl Order {
+    pub fn of_loan(loan: &tideline_node::Loan) -> Self {
+        Self { manifest: loan.manifest.clone() }
+    }
+
     fn of(desk: &Desk) -> Self {
         Self { manifest: desk.open.manifest().clone() }
     }
@@ -102,7 +106,7 @@ impl<'a> Timeline<'a> {
 
     /// Gives how many operations this peer held once it had a certain one.
     pub fn counter(&self) -> impl Fn(Op) -> u32 {
-        let places = self.order.manifest.arrivals().places(self.dossier.graph());
+        let places = LazyCell::new(|| self.order.manifest.arrivals().places(self.dossier.graph()));
         move |op| places[op.0 as usize] + 1
     }
 

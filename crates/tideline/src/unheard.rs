@@ -20,6 +20,8 @@ pub(crate) fn doubt(view: &View, me: Key, status: &Status, deposits: &[Deposit])
     let in_sync = peers.iter().filter(|it| it.state == SyncState::InSync).count();
     if in_sync >= view.permissions().roster.members().filter(|it| it.0 != me).count() {
         return None;
+    } else if let Some(other) = status.other_programs.first() {
+        return Some(other.message.clone());
     } else if in_sync == 0 && !hubs.iter().any(|it| it.connected && it.key.is_some()) {
         return Some("Nobody has been heard from just now, neither a colleague nor a hub.".into());
     }

@@ -1,10 +1,17 @@
 //! The facade, as a program that embeds Tideline uses it.
 
+use std::{sync::mpsc, time::Duration};
+
 use anyhow::Result;
 use tideline::{
-    Peer, Role, Ticket,
+    Peer, Role, Service, Ticket,
+    content::{self, Edit},
     errors::{EditError, GrantError, JoinError, OpenError, ReadError, RevokeError},
 };
+use tideline_core::{Deed, Founding};
+use tideline_node as node;
+use tideline_store::record;
+use tokio::sync::oneshot;
 
 #[tokio::test]
 async fn a_home_has_one_peer_at_a_time_and_keeps_what_was_saved() -> Result<()> {
@@ -48,4 +55,79 @@ async fn each_operation_fails_with_its_own_error() -> Result<()> {
     bea.close().await;
     ann.close().await;
     Ok(())
+}
+
+#[tokio::test]
+async fn an_edit_awaits_the_word_that_a_copy_is_complete_while_a_colleague_is_connected()
+-> Result<()> {
+    for unseen in [None, Some("annex")] {
+        assert_eq!(edit_half_copy(unseen).await?, (true, "We pay 900.".into()));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn but_it_is_not_made_at_the_same_position_in_a_text_that_has_come_meanwhile() -> Result<()> {
+    assert_eq!(edit_half_copy(Some("story")).await?, (false, "Do not sign. We pay 400.".into()));
+    Ok(())
+}
+
+/// Bea changes a figure in her story, and lacks only the word and Ann's change to any document that is `unseen`. Says whether
+/// that was saved, and how the story then reads.
+async fn edit_half_copy(unseen: Option<&str>) -> Result<(bool, String)> {
+    let edit = |document: &str, at, delete, insert: &str| Edit {
+        document: document.into(),
+        at,
+        from: None,
+        delete,
+        insert: insert.into(),
+    };
+    let homes = tempfile::tempdir()?;
+    let start = async |name: &str| {
+        let home = node::Home::open(homes.path().join(name))?;
+        let locking = tokio::task::spawn_blocking(move || home.lock(Duration::from_secs(60)));
+        let peer = node::Peer::open(locking.await??)?;
+        peer.set_roaming(false);
+        peer.go_online(node::Network::on("127.0.0.1:0".parse()?)).await?;
+        anyhow::Ok(peer)
+    };
+    let (ann, bea) = (start("ann").await?, start("bea").await?);
+    let (id, beas_key) =
+        (ann.create(Founding::sole(ann.key(), [0; _]), Vec::new()).await?, bea.key());
+    ann.with(id, move |open| {
+        open.sign(|it| it.deed(&Deed::Grant(beas_key, tideline_core::Role::Editor)))
+    })
+    .await??;
+    let (anns, name) = (Service::new(ann.clone()), id.to_string());
+    content::edit(&anns, &name, edit("story", 0, 0, "We pay 400.")).await?;
+    bea.join(&ann.ticket(id), |_| {}).await?;
+    bea.home().dossier_records(&id.0).put(record::INCOMPLETE, &[])?;
+    bea.shut_down().await;
+    drop(bea);
+    if let Some(document) = unseen {
+        content::edit(&anns, &name, edit(document, 0, 0, "Do not sign. ")).await?;
+    }
+    let bea = start("bea").await?;
+    let (service, request) = (Service::new(bea.clone()), edit("story", 7, 3, "900"));
+    let refusal = content::edit(&service, &name, request.clone()).await.err();
+    assert!(refusal.is_some_and(|it| it.to_string().contains("not complete")));
+
+    let ((hold, is_held), (release, is_released)) = (oneshot::channel(), mpsc::channel());
+    let holding = ann.with(id, move |_| _ = (hold.send(()), is_released.recv()));
+    let editing = async {
+        bea.until(id, |open| open.report().peers.first().map(drop)).await?;
+        // The edit has its turn on Bea's thread before Ann can answer.
+        let releasing = async { bea.with(id, move |_| release.send(())).await };
+        let (edited, _) = tokio::join!(biased; content::edit(&service, &name, request), releasing);
+        anyhow::Ok(edited.is_ok())
+    };
+    let syncing = async {
+        _ = is_held.await;
+        _ = bea.sync(id, ann.key(), &ann.addresses(), |_| {}).await;
+    };
+    let is_saved = tokio::join!(holding, syncing, editing).2?;
+    let story = content::text(&service, &name, "story".into()).await?.value;
+    bea.shut_down().await;
+    ann.shut_down().await;
+    Ok((is_saved, story))
 }

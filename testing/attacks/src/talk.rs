@@ -157,7 +157,7 @@ impl Talk {
                 names.extend(tips.names.into_iter().flat_map(|query| self.deny(query)));
                 names
                     .iter()
-                    .filter_map(|name| graph.locate(name))
+                    .filter_map(|name| graph.locate_loosely(name))
                     .for_each(|op| self.held.insert(graph, op));
                 self.overheard.clone_from(&names);
                 self.stage = if self.stage == Stage::Asking { Stage::Sending } else { self.stage };

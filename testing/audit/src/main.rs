@@ -15,7 +15,7 @@ use serde_json::json;
 use tideline_audit::{
     checker::{self, Promise, Report},
     record,
-    recorder::{Cast, alone, storm},
+    recorder::{Cast, Recorder, alone, storm, theft},
 };
 
 /// Checks Tideline's promises from outside. Each report is a JSON line on standard output. The
@@ -25,11 +25,14 @@ enum Command {
     /// Records and checks runs on this machine
     Run {
         /// One run for each. Where a seed is a multiple of three, the peers have snapshots
-        #[arg(required_unless_present = "with_hub")]
+        #[arg(required_unless_present_any = ["with_hub", "with_theft"])]
         seeds: Vec<u64>,
         /// One run for each, in which the dossier lists a hub, or two if the seed is odd
         #[arg(long, num_args = 1.., value_name = "SEED")]
         with_hub: Vec<u64>,
+        /// One run for each, in which a laptop is stolen and a colleague leaves. It has a hub if the seed is odd
+        #[arg(long, num_args = 1.., value_name = "SEED")]
+        with_theft: Vec<u64>,
         /// Where to leave the record, homes and logs of each run that does not keep them all
         #[arg(long, default_value = "target/audit")]
         keep: PathBuf,
@@ -58,13 +61,22 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let reports = match Command::parse() {
-        Command::Run { seeds, with_hub, keep, jobs, settings } => {
+        Command::Run { seeds, with_hub, with_theft, keep, jobs, settings } => {
             let plain = seeds.into_iter().map(|seed| (0, seed));
             let hubbed = with_hub.into_iter().map(|seed| (1 + seed as usize % 2, seed));
-            let runs = Vec::from_iter(plain.chain(hubbed).map(|(hubs, seed)| {
-                (storm::Settings { hubs, has_snapshots: seed % 3 == 0, ..settings }, seed)
-            }));
-            run_all(&runs, jobs, &keep)?
+            let storms = plain.chain(hubbed).map(|(hubs, seed)| {
+                let (has_leaver, has_snapshots) = (!settings.drill, seed % 3 == 0);
+                let settings = storm::Settings { hubs, has_leaver, has_snapshots, ..settings };
+                (storm::run as Recorder, settings, seed)
+            });
+            let thefts = with_theft.into_iter().map(|seed| {
+                (
+                    theft::run as Recorder,
+                    storm::Settings { hubs: seed as usize % 2, ..settings },
+                    seed,
+                )
+            });
+            run_all(&Vec::from_iter(storms.chain(thefts)), jobs, &keep)?
         }
         Command::Check { records } => vec![check(None, &records)?],
         Command::Prepare { directory, addresses } => {
@@ -81,13 +93,13 @@ fn main() -> Result<ExitCode> {
 }
 
 fn run_all(
-    runs: &[(storm::Settings, u64)],
+    runs: &[(Recorder, storm::Settings, u64)],
     jobs: NonZeroUsize,
     keep: &Path,
 ) -> Result<Vec<Report>> {
     let run_share = |first| {
         let share = runs.iter().skip(first).step_by(jobs.get());
-        Vec::from_iter(share.map(|&(settings, seed)| run(settings, seed, keep)))
+        Vec::from_iter(share.map(|&(recorder, settings, seed)| run(recorder, settings, seed, keep)))
     };
     thread::scope(|scope| {
         let threads = Vec::from_iter((0..jobs.get()).map(|it| scope.spawn(move || run_share(it))));
@@ -95,12 +107,12 @@ fn run_all(
     })
 }
 
-fn run(settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
+fn run(recorder: Recorder, settings: storm::Settings, seed: u64, keep: &Path) -> Result<Report> {
     fs::create_dir_all(keep)?;
     let directory = tempfile::Builder::new().prefix(&format!("seed-{seed}-")).tempdir_in(keep)?;
     let directory = directory.keep();
     let record = directory.join("record.jsonl");
-    storm::run(settings, seed, &directory, &record)?;
+    recorder(settings, seed, &directory, &record)?;
     let report = check(Some(seed), &[record])?;
     let was_beyond_reach = |promise: &Promise| {
         matches!(promise, Promise::Mailbox | Promise::Gaps) && settings.hubs == 0

@@ -109,6 +109,25 @@ pub enum Event {
     Errands,
     /// What came of one.
     Errand(Errand),
+    /// A step of a run in which keys are struck.
+    Theft(Theft),
+}
+
+/// A step with cards, stewards and clerks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Theft {
+    /// These are the keys on each card that was let in.
+    Cards(Vec<Vec<Key>>),
+    /// The signature that strikes these keys is about to be asked for.
+    Striking(Vec<Key>),
+    /// A clerk was given a report on the leaver, after the calm.
+    Reported {
+        /// Whether it said that she is out.
+        done: bool,
+    },
+    /// A member listed the people, each with these keys.
+    People(Vec<Vec<Key>>),
 }
 
 /// A step with an evidence file, a folder or a hub's mailbox.

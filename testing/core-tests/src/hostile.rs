@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tideline_core::{
-    Dossier, Key, Op, OpId, Pack, Permission, Proof, Signer,
+    Dossier, Key, Op, OpId, Pack, PackOptions, Permission, Proof, Signer,
     codec::Reader,
     graph::{Cut, Graph, Name},
 };
@@ -21,6 +21,8 @@ pub struct Target {
     victim: Dossier,
     /// The honest pack, from which to make hostile ones.
     pub pack: Vec<u8>,
+    /// The same operations, lean and in columns.
+    pub columns: Vec<u8>,
     before: Fingerprint,
     after: Fingerprint,
     signers: [Signer; PEOPLE.len()],
@@ -44,10 +46,20 @@ impl Target {
         let graph = office.laptops[0].dossier.graph();
         let pack = graph.next_pack(&mut graph.before(victim.graph().end()), &graph.whole())?;
         let pack = pack.context("the victim has heard everything already")?;
+        let held = graph.before(victim.graph().end());
+        let options = PackOptions {
+            signed: Some(&held),
+            short_witnesses_from: 0,
+            columns_from: Some(0),
+            ..PackOptions::default()
+        };
+        let columns = graph
+            .next_pack_with(&mut held.clone(), &graph.whole(), options)?
+            .context("there is a pack in rows")?;
         let mut informed = victim.clone();
         informed.receive(&pack)?;
         let (before, after) = (fingerprint(&victim), fingerprint(&informed));
-        Ok(Self { victim, pack, before, after, signers: PEOPLE.map(signer_named) })
+        Ok(Self { victim, pack, columns, before, after, signers: PEOPLE.map(signer_named) })
     }
 
     /// Sends bytes as a pack, and says whether the victim took anything new from them.
@@ -63,10 +75,21 @@ impl Target {
             return Ok(false);
         };
         check_text(&victim.now())?;
+        self.check_stored(bytes, &victim)?;
         victim.receive(&self.pack).context("a hostile pack blocked an honest one")?;
         let third = copy(&victim, &victim.graph().whole()).context("it cannot be passed on")?;
         ensure!(third.now().digest() == victim.now().digest(), "two replicas have diverged");
         Ok(!update.added.is_empty())
+    }
+
+    /// The blocks that the victim stores of a pack must bring back what it showed once it had `taken` that.
+    fn check_stored(&self, bytes: &[u8], taken: &Dossier) -> Result<()> {
+        let (mut receiver, mut restarted) = (self.victim.clone(), self.victim.clone());
+        for (_, block) in receiver.stage(&Pack::decode(bytes)?.verify()?)?.blocks() {
+            restarted.stage_stored(&block.pack).context("a block cannot be loaded")?.commit();
+        }
+        ensure!(fingerprint(&restarted) == fingerprint(taken), "a block says something else");
+        Ok(())
     }
 
     /// As [`Target::send`], by someone who has no key: the victim may gain only honest operations.

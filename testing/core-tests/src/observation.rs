@@ -45,6 +45,14 @@ pub fn observe(dossier: &Dossier) -> Observation {
         let ends = [thread.first, thread.last].map(|it| place(graph, it));
         seen.add(Scope::Digest, "place of a comment", Some(graph.id(thread.op)), ends);
     }
+    let suggestions = dossier.suggestions().into_iter();
+    let suggestions = suggestions.map(|it| (graph.id(it.op), it.positions, it.is_outdated));
+    seen.add(Scope::Digest, "places of suggestions", None, Vec::from_iter(suggestions));
+    for it in dossier.opposite_answers() {
+        let answers = it.acceptances.iter().chain(&it.rejections).map(|&op| graph.id(op));
+        let fact = (Vec::from_iter(answers), dossier.text_before_acceptance(&it), &it.positions);
+        seen.add(Scope::Digest, "opposite answers", Some(graph.id(it.op)), fact);
+    }
     seen.add_uncounted_work(dossier);
     seen
 }
@@ -56,6 +64,10 @@ pub fn observe_version(view: &View) -> Observation {
     let mut add = |topic, about: Option<Op>, fact: &dyn Debug| {
         seen.add(Scope::Version, topic, about.map(id), fact);
     };
+    let waiting = view.waiting_suggestions().into_iter();
+    let mut waiting = Vec::from_iter(waiting.map(|it| (place(graph, it.1.first), &it.1.text)));
+    waiting.sort();
+    add("suggestions", None, &waiting);
     for Document { op, root, name, .. } in all_documents(view) {
         let found = view.document(&name).map(|it| it.id);
         add("document", Some(op), &(name, view.lists(op), found));

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Attribute, Author, Block, Dossier, Edit, Format, Founding, Growth, Op, Pack, Refusal, Role,
-    Setting, Signer, Span, Spans, graph::Cut,
+    Answer, Answering, Attribute, Author, Block, Dossier, Edit, Format, Founding, Growth, Op, Pack,
+    Refusal, Role, Setting, Signer, Span, Spans, Suggested, graph::Cut,
 };
 
 use crate::{
@@ -96,6 +96,22 @@ impl Office {
             }
             .and_then(|()| self.step())
             .with_context(|| format!("formatting step {step}"))?;
+        }
+        Ok(())
+    }
+
+    /// Takes so many more random steps, with some people suggesting or answering before each.
+    pub fn review_and_run(&mut self, steps: usize) -> Result<()> {
+        for step in 0..steps {
+            for _ in 0..2 {
+                let laptop = &mut self.laptops[self.dice.random_range(0..PEOPLE.len())];
+                laptop.review(&mut self.dice).with_context(|| format!("reviewing at {step}"))?;
+            }
+            self.step().with_context(|| format!("reviewing step {step}"))?;
+            // Several can answer a suggestion apart only if it has reached them.
+            if step % 8 == 2 {
+                self.settle()?;
+            }
         }
         Ok(())
     }
@@ -256,6 +272,50 @@ impl Laptop {
         let (attribute, value) = any_style(dice);
         let format = Edit::Format(Format { first, last, growth, attribute, value, replaces });
         self.sign(0, |author| author.edit(&format))
+    }
+
+    /// Suggests, rewords, answers or settles a dispute; or signs any such thing about anything at all.
+    fn review(&mut self, dice: &mut impl Rng) -> Result<()> {
+        let (dossier, me) = (&self.dossier, self.signer.key());
+        let (view, graph, mut waiting) = (dossier.now(), dossier.graph(), dossier.suggestions());
+        let Some(root) = view.documents().choose(dice).map(|it| it.root) else { return Ok(()) };
+        let ops = |is_wanted: &dyn Fn(Op) -> bool| {
+            Vec::from_iter((0..graph.end().0).map(Op).filter(|&it| is_wanted(it)))
+        };
+        let plans = match (dice.random_range(0..12), dossier.opposite_answers().first()) {
+            (0..2, Some(dispute)) => Vec::from_iter(dossier.plan_overturning(dispute)),
+            (2, Some(dispute)) => vec![dossier.plan_upholding(dispute)],
+            (3, _) => Vec::from_iter(waiting.choose(dice).map(|it| Answering::rejection(it.op))),
+            (4..8, _) if !waiting.is_empty() => {
+                waiting.retain(|_| dice.random_bool(0.7));
+                dossier.plan_acceptances(&waiting)?
+            }
+            (8, _) => {
+                let own = ops(&|it| graph.author(it) == me && graph.entry_of(it).is_none());
+                let answers = ops(&|it| graph.answer(it).is_some());
+                let wild =
+                    ops(&|it| graph.suggested(it).is_some()).choose(dice).map(|&suggestion| {
+                        let edits = own.choose_multiple(dice, 3).copied().collect();
+                        let settles = answers.choose_multiple(dice, 1).copied().collect();
+                        Edit::Answer(
+                            Answer { suggestion, accepts: dice.random(), edits, settles }.into(),
+                        )
+                    });
+                let edit = answers.choose(dice).filter(|_| dice.random()).map(|&it| Edit::Rely(it));
+                return edit.or(wild).map_or(Ok(()), |it| self.sign(0, |author| author.edit(&it)));
+            }
+            _ => {
+                let (at, lengths) = (dice.random_range(0..=dossier.length(root)), [0, 0, 1, 2, 7]);
+                let end = dossier.length(root).min(at + lengths[dice.random_range(0..5)]);
+                let length = lengths[dice.random_range(1..5)];
+                let text = prose(dice, length).replace('e', "\n");
+                let own = waiting.iter().find(|it| graph.author(it.op) == me);
+                let replaces = own.filter(|_| dice.random_ratio(1, 4)).map(|it| it.op);
+                let planned = dossier.plan_suggestion(root, at..end, text)?;
+                return self.sign(1, |author| author.suggest(Suggested { replaces, ..planned }));
+            }
+        };
+        self.sign(0, |author| author.answer(&plans))
     }
 
     /// Changes content that is not text. The names are few, so that they collide.

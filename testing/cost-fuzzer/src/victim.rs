@@ -15,7 +15,7 @@ use crate::{
     client::{Client, open_peer, stocked_peer},
     engine::Costs,
     history::{History, Person},
-    meter::{Cost, Effort},
+    meter::{Cost, Effort, measure},
     routes,
     trial::Reach,
 };
@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const SETTLING: Duration = Duration::from_millis(30);
 /// How many of those pauses its chores may last.
 const SETTLING_ROUNDS: usize = 1000;
+/// A peer leaves the blocks of so few packs as they are.
+const FEW_PACKS: usize = 128;
 /// A probe of the dossier's thread takes fewer steps than this.
 const IDLE_STEPS: u64 = 500;
 
@@ -42,9 +44,33 @@ pub fn measure_stages(history: &History, reach: Reach) -> Result<(Costs, bool)> 
     runtime.block_on(run(history, reach, homes.path()))
 }
 
+/// Joins the history's blocks in a home of its own. They are taken in by the same job, so that every one is still
+/// loose when the first is joined, which is the worst that a load can find.
+async fn measure_joins(history: &History, homes: &Path) -> Result<Costs> {
+    let (mut all, mut longest) = (Cost::default(), Cost::default());
+    if history.packs.len() > FEW_PACKS {
+        let (dossier, packs) = (history.dossier.id(), history.packs.clone());
+        let peer = stocked_peer(Person::Victim, homes, dossier, &packs[..1]).await?;
+        let take_and_join = move |open: &mut OpenDossier| {
+            packs[1..].iter().try_for_each(|pack| open.import(pack).map(drop))?;
+            while let (true, step) = all.add(|| measure(|| open.tidy())) {
+                longest = std::cmp::max_by_key(longest, step, |it| it.steps);
+            }
+            anyhow::Ok((all, longest))
+        };
+        (all, longest) = peer.with(dossier, take_and_join).await??;
+        peer.shut_down().await;
+    }
+    Ok([("join blocks".into(), all), (format!("one join{BLOCKING}"), longest)].into())
+}
+
 async fn run(history: &History, reach: Reach, homes: &Path) -> Result<(Costs, bool)> {
     let dossier = history.dossier.id();
-    stocked_peer(Person::Victim, homes, dossier, &history.packs).await?.shut_down().await;
+    let stocked = stocked_peer(Person::Victim, homes, dossier, &history.packs).await?;
+    // Chance would decide how many blocks are left to join, and those have a stage of their own.
+    stocked.with(dossier, |open| while open.tidy() {}).await?;
+    stocked.shut_down().await;
+    drop(stocked);
     let held = allocator::reset_peak();
     let peer = open_peer(Person::Victim, homes).await?;
     let load = |open: &mut OpenDossier| (Effort::of_this_thread(), open.dossier().graph().end());
@@ -75,6 +101,7 @@ async fn run(history: &History, reach: Reach, homes: &Path) -> Result<(Costs, bo
     victim.peer.shut_down().await;
     let mut costs = victim.costs;
     costs.extend(measure_consent(history, &homes.join("afresh")).await?);
+    costs.extend(measure_joins(history, &homes.join("loose")).await?);
     Ok((costs, has_set_aside))
 }
 

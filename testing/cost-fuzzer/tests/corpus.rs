@@ -79,6 +79,18 @@ fn a_letter_that_is_imported_into_a_sentence_of_many_forks_is_saved_briefly() {
     assert_eq!(complaint(&finding), None);
 }
 
+#[test]
+fn the_blocks_of_hundreds_of_grants_are_joined_briefly() {
+    let name = "an admin's grants to themselves, one in each pack";
+    let entry = corpus::entries().unwrap().into_iter().find(|it| it.name == name).unwrap();
+    let trial = Trial::run(&entry.program, 200, Reach::Local).unwrap().unwrap();
+    for stage in ["one join", "chores after"] {
+        let finding = trial.findings().find(|it| it.stage.starts_with(stage)).unwrap();
+        assert!(finding.steps > 0 || stage == "chores after", "no blocks were joined");
+        assert_eq!(complaint(&finding), None);
+    }
+}
+
 /// Packets vary these steps a little, but far less than the walk for each pack that this once found.
 #[test]
 fn serving_a_history_of_many_packs_follows_its_bytes() -> Result<()> {

@@ -10,11 +10,16 @@
 //! `copy_file_range` (`fs::copy`), links, or the renaming and removal of directories. It needs
 //! 64-bit Linux and a dynamically linked program.
 
+#[cfg(unix)]
 mod disk;
+#[cfg(unix)]
 mod journal;
+#[cfg(unix)]
 mod slow_syncs;
 mod tampering;
 
+#[cfg(unix)]
 pub use disk::{Disk, falsify_clock};
+#[cfg(unix)]
 pub use slow_syncs::SlowSyncs;
 pub use tampering::{copy_home, flip_bytes};

@@ -3,11 +3,11 @@
 use std::{
     fs::{self, OpenOptions},
     io,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use rand::Rng;
+use tideline_platform::file::{read_exact_at, write_all_at};
 
 /// Changes `count` bytes, drawn evenly from the file at `path` or from all the files under it.
 /// Returns where they were.
@@ -29,8 +29,8 @@ pub fn flip_bytes(
         let offsets = targets.iter().filter_map(|&target| (target as u64).checked_sub(start));
         for offset in offsets.filter(|&offset| offset < size) {
             let mut byte = [0];
-            file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
+            read_exact_at(&file, &mut byte, offset)?;
+            write_all_at(&file, &[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
             flipped.push((path.clone(), offset));
         }
         start += size;

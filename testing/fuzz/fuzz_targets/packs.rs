@@ -1,4 +1,4 @@
-//! Packs and stored blocks: forged, and signed afresh by hostile authors.
+//! Packs, in rows or in columns, and stored blocks: forged, and signed afresh by hostile authors.
 //!
 //! A fuzzer would never guess a hash, so its input is not a pack but damage to an honest one.
 
@@ -15,9 +15,9 @@ static TARGETS: LazyLock<Vec<Target>> = LazyLock::new(|| {
 /// Counting from the end, where the records are: where, how many bytes go, and what comes instead.
 type Damage = (u16, u8, Vec<u8>);
 
-libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Damage>)| {
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Damage>, bool)| {
     let target = &TARGETS[usize::from(input.0) % TARGETS.len()];
-    let mut bytes = target.pack.clone();
+    let mut bytes = if input.2 { &target.columns } else { &target.pack }.clone();
     for (back, removed, inserted) in input.1 {
         let end = bytes.len() - usize::from(back) % (bytes.len() + 1);
         bytes.splice(end.saturating_sub(usize::from(removed % 8))..end, inserted);

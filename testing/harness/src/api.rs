@@ -67,6 +67,15 @@ impl Api {
             .with_context(|| format!("GET {path}"))
     }
 
+    /// The value of one of its metrics that has no label.
+    pub fn metric(&self, name: &str) -> Result<f64> {
+        let request = self.agent.get(format!("http://{}/metrics", self.host()));
+        let all = self.read(request.header("Authorization", &self.authorization).call())?;
+        let all = String::from_utf8(all)?;
+        let value = all.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(' '));
+        Ok(value.with_context(|| format!("there is no metric {name}"))?.parse()?)
+    }
+
     /// Sends JSON, and reads JSON. An empty answer reads as `null`.
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         parse(path, &self.post_bytes(path, "application/json", &serde_json::to_vec(body)?)?)

@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::mpsc,
+    sync::{OnceLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -21,8 +21,19 @@ const START_PATIENCE: Duration = Duration::from_secs(120);
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(30);
 const EXIT_POLL: Duration = Duration::from_millis(5);
 
+static OTHER_PROGRAM: OnceLock<PathBuf> = OnceLock::new();
+
+/// Has every peer and hub that is started from now on be another build of the program.
+pub fn use_program(path: &Path) -> Result<()> {
+    let path = path.canonicalize().with_context(|| format!("there is no {}", path.display()))?;
+    OTHER_PROGRAM.set(path).map_err(|_| anyhow!("another program has been chosen already"))
+}
+
 /// The `tideline` program, which is built into the same directory as the lab.
 pub fn program() -> Result<PathBuf> {
+    if let Some(other) = OTHER_PROGRAM.get() {
+        return Ok(other.clone());
+    }
     let lab = std::env::current_exe()?;
     // A test or an example runs from one directory further down.
     let mut candidates = lab.ancestors().skip(1).take(2).map(|place| place.join("tideline"));

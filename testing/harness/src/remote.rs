@@ -194,11 +194,16 @@ impl Remote {
         self.ask(|api| api.post(&path, &request)).map(|Awaited { held }| held)
     }
 
+    /// The list of its dossiers, which opens none.
+    pub fn list(&self) -> Result<Vec<Summary>> {
+        self.ask(|api| api.get("/dossiers"))
+    }
+
     /// Watches the list of dossiers, which opens none, until each of these has so many operations.
     /// Returns how many had not by the deadline.
     pub fn awaits_sizes(&self, sizes: &[(OpId, u32)], deadline: Instant) -> Result<usize> {
         loop {
-            let list: Vec<Summary> = self.ask(|api| api.get("/dossiers"))?;
+            let list = self.list()?;
             let held = BTreeMap::from_iter(list.into_iter().map(|it| (it.id, it.operations)));
             let is_behind = |(id, size): &&(OpId, u32)| held.get(&id.to_string()) != Some(size);
             let behind = sizes.iter().filter(is_behind).count();

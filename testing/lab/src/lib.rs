@@ -5,6 +5,7 @@
 
 pub mod attack;
 pub mod bench;
+mod caches;
 pub mod demo;
 pub mod fleet;
 pub mod histories;

@@ -20,9 +20,9 @@ pub struct Arguments {
     /// `A..B` for the seeds from A up to B, or one seed to be told its story.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
-    // Each of these three plays other stories, so there is no gain to measure. Off so that a seed
-    // keeps its plain day. Turn on the first after changing the rule, the second after changing what
-    // follows damage, and the third after changing the mailbox.
+    // Each of these plays other stories, so there is no gain to measure. Off so that a seed
+    // keeps its plain day. Turn on the first after changing the rule, the next two after changing what
+    // follows damage, and the last after changing the mailbox.
     // See journal/simulation.md and journal/mailbox.md.
     /// Days on which the trustees also propose charters, vote, and vote one another out.
     #[arg(long)]
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Days on which a disk that loses a block keeps its proofs of removals.
     #[arg(long, conflicts_with_all = ["charters", "mail"])]
     proofs: bool,
+    /// It keeps the spares beside them too.
+    #[arg(long, requires = "proofs")]
+    spares: bool,
     /// Weeks in which laptops meet only through a hub that lies, and a member spoils what he posts.
     #[arg(long, conflicts_with = "charters")]
     mail: bool,
@@ -66,6 +69,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let is_alone = arguments.seeds.start + 1 == arguments.seeds.end;
     let day = match (arguments.charters, arguments.proofs) {
         (true, _) => Day::OfCharters,
+        (_, true) if arguments.spares => Day::OfKeptSpares,
         (_, true) => Day::OfKeptProofs,
         _ => Day::Ordinary,
     };

@@ -121,7 +121,8 @@ fn a_quiet_crowd_is_delivered_every_edit() -> Result<()> {
 
 #[test]
 fn a_loaded_hub_keeps_every_parcel_that_it_acknowledged() -> Result<()> {
-    let result = bench("hub-mail --seed 1 --laptops 70 --posts 30 --poll-s 0.5 --step-s 1")?;
+    let result =
+        bench("hub-mail --seed 1 --laptops 70 --posts 30 --poll-s 0.5 --step-s 1 --rush-s 1")?;
     assert!(result["laptops"].is_number());
     Ok(())
 }
@@ -145,5 +146,27 @@ fn a_hub_is_loaded_while_strangers_pester_it() -> Result<()> {
         result["strangers_turned_away"].as_u64() > Some(0)
             && result["packets_per_second"].is_number()
     );
+    Ok(())
+}
+
+#[test]
+fn a_plot_is_refused_unless_the_first_version_has_each_case() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    for link in ["office", "hotel"] {
+        let result = serde_json::json!({
+            "link": link, "cold": false, "shape": "spread", "split": 0.5, "run": 20,
+            "history": 2_000_000, "floor_ms": 1, "p50_ms": 2, "p99_ms": 3,
+        });
+        std::fs::write(folder.path().join(link), result.to_string())?;
+    }
+    let plot_beside = |first| {
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_tideline-lab"));
+        lab.current_dir(&folder).args(["bench", "plot", "hotel", "plot.svg", "--first", first]);
+        lab.output()
+    };
+    assert!(!plot_beside("office")?.status.success());
+    assert!(plot_beside("hotel")?.status.success());
+    let drawn = std::fs::read_to_string(folder.path().join("plot.svg"))?;
+    assert!(["first version", "this version", "hotel"].iter().all(|words| drawn.contains(words)));
     Ok(())
 }

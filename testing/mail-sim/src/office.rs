@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use tideline_core::{Founding, Key, Notice, OpId, Role, Signer, codec::Put, graph::Name};
 use tideline_mailbox::{
-    Mailbox, Receipt, Sealer, Step, Visit, VisitError, limits::BODY_BYTES, wire::MailboxId,
+    Duty, Mailbox, Outcome, Receipt, Sealer, Step, Visit, VisitError, limits::BODY_BYTES,
+    wire::MailboxId,
 };
 use tideline_sim::laptop::{Home, Laptop};
 use tideline_sync::Event;
@@ -235,10 +236,20 @@ impl Office {
 
     /// Has someone visit the hub.
     pub fn visit(&mut self, name: &str) -> Result<(), VisitError> {
-        let (mut visit, mut sealer) =
-            (Visit::new(self.volunteers), Sealer::new(seed(name), self.dossier));
-        let (name, mut person) = self.people.remove_entry(name).expect("the visitor has a laptop");
+        let duty = if self.volunteers { Duty::All } else { Duty::Own };
         self.now_s += 60;
+        self.make(name, Visit::new(duty), u32::MAX).map(drop)
+    }
+
+    /// Has someone make a visit in no time, and break it off where it would send more than `most_posts`.
+    pub fn make(
+        &mut self,
+        name: &str,
+        mut visit: Visit,
+        mut most_posts: u32,
+    ) -> Result<Outcome, VisitError> {
+        let mut sealer = Sealer::new(seed(name), self.dossier);
+        let (name, mut person) = self.people.remove_entry(name).expect("the visitor has a laptop");
         let mut converse = || loop {
             let Person { laptop, mailbox, sabotage, clock_error_s } = &mut person;
             let clock_s = self.now_s.saturating_add_signed(*clock_error_s);
@@ -250,11 +261,15 @@ impl Office {
                 Step::WrapAhead(key) => {
                     let random =
                         blake3::hash(&[&seed(name)[..], &self.now_s.to_le_bytes()].concat());
-                    sealer.keep(sealer.wrap_ahead(&key, random.as_bytes()));
+                    sealer.wrap_ahead(&key, random.as_bytes());
                 }
-                Step::Over(_) => return Ok(()),
+                Step::Over(outcome) => return Ok(outcome),
                 Step::Send(draft) => {
                     let mut request = sealer.seal(draft, &self.hub.random.random());
+                    let Some(rest) = most_posts.checked_sub(request.is_adding().into()) else {
+                        return Ok(Outcome::Unfinished);
+                    };
+                    most_posts = rest;
                     sabotage.inspect(|it| it.spoil(&mut request, &seed(name), &self.hub.loot));
                     let reply = self.hub.ask(laptop.key(), &request, self.now_s);
                     visit.handle(mailbox, sealer.open(reply))?;

@@ -79,12 +79,12 @@ impl Laptop {
         loaded.set_manifest(home.set_aside.manifest.clone());
         let mut replica = Replica::new(signer.clone(), loaded, home.disk, home.is_complete, now);
         replica.recall_quotas(&home.quotas);
-        replica.recall_proofs(&home.proofs, now);
+        tideline_sync::Proofs::default().recall(&mut replica, &home.proofs, now);
         replica.recall_notices(&home.notices, now);
         let has_packs = !home.set_aside.packs.is_empty();
         if has_packs && (replica.is_damaged() || replica.needs_set_aside_work()) {
             replica.bring_back(&home.set_aside.packs, now);
-            replica.recall_proofs(&home.proofs, now);
+            tideline_sync::Proofs::default().recall(&mut replica, &home.proofs, now);
             replica.recall_notices(&home.notices, now);
         }
         Self {

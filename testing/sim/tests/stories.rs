@@ -24,6 +24,11 @@ fn every_promise_holds_while_disks_keep_their_proofs_of_removals() -> Result<()>
 }
 
 #[test]
+fn every_promise_holds_while_disks_keep_spares_of_removals_too() -> Result<()> {
+    (0..200).try_for_each(|seed| run_day(seed, Day::OfKeptSpares).map(drop))
+}
+
+#[test]
 fn every_promise_holds_while_restored_homes_wait_to_hear_a_member() -> Result<()> {
     (0..200).try_for_each(|seed| run_day(seed, Day::OfNoticedRestores).map(drop))
 }

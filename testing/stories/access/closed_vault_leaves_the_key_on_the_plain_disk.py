@@ -4,7 +4,7 @@ Ann keeps her home on a volume of its own, and so has not sealed it. The volume 
 She logs out. Whoever reads the plain disk is now Ann, and nothing has told her. A bind mount stands in for gocryptfs.
 With CONTROL=1 the peer is stopped before the volume is closed.
 
-Promise: OPERATING.md, which leaves an unsealed home to the encryption of its disk.
+Promise: the manual, which leaves an unsealed home to the encryption of its disk.
 Right result: nothing is written into a folder that is no longer the home which was opened.
 Cause: a peer mends the key at every stop, and took an empty mount point for a home that had lost both copies.
 Needs: root, unshare, mount

@@ -2,7 +2,7 @@
 The snapshot here is the home itself, moved aside, so that every file keeps its inode and times. With CONTROL=1 it is copied back, as a backup is.
 
 Promises: 13, 16, 29.
-Limit: docs/THREAT_MODEL.md#limits, "A disk is rolled back with no trace".
+Limit: docs/LIMITS.md, "A disk is rolled back with no trace".
 Right result: only the copy is known for one. Either way, once Cy has been heard, Mal gets nothing new.
 """
 from office import *

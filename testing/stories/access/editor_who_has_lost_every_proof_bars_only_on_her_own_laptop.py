@@ -2,7 +2,7 @@
 bar from one that she has invented. With CONTROL=1 the disk spoils nothing.
 
 Promises: 13, 89.
-Limit: docs/THREAT_MODEL.md#limits, "Every proof of a removal is lost".
+Limit: docs/LIMITS.md, "Every proof of a removal is lost".
 Right result: she sends nothing new until she accepts the loss, and then none to Mal. Once Ben has heard Ann, nor does he.
 """
 from collections.abc import Iterator

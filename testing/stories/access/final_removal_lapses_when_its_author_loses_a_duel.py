@@ -2,7 +2,7 @@
 With CONTROL=1 Ann has heard of Mal's removal before she removes Ben.
 
 Promise: 15 (after "final", nothing that the removed person signs counts).
-Limit: docs/THREAT_MODEL.md#limits, "A junior's removal lapses".
+Limit: docs/LIMITS.md, "A junior's removal lapses".
 Right result: Ben is told that it can lapse, and never that it is final. It lapses only if Ann had not heard of it, and she is then told.
 """
 from office import *

@@ -2,7 +2,7 @@
 
 The router keeps the lease for the two hours that were asked for. With CONTROL=1 the flag is never given.
 
-Promise: OPERATING.md: forwarding is off by default, because it lets anyone on the internet find and dial the laptop.
+Promise: the manual: forwarding is off by default, because it lets anyone on the internet find and dial the laptop.
 Right result: a peer that stops in good order asks the router to end the lease.
 Needs: root, unshare, nsenter, ip
 """

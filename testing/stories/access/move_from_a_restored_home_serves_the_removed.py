@@ -1,7 +1,7 @@
 """Ann's restored home has forgotten that she removed Cy, and so sends nothing. She moves the dossier, with no warning. Nobody can
 `follow`, since the pointer is held back too, so she sends the ticket round. The new dossier waits for nobody, and gives Cy her new text.
 
-Promises: 91, 13. OPERATING.md: a restored home "sends no text or exhibit until it has heard from two members, or a hub".
+Promises: 91, 13. The manual: a restored home "sends no text or exhibit until it has heard from two members, or a hub".
 Right result: the move is refused, as a damaged copy's is, or the new dossier waits as long as the old one.
 Cause: `move` does not ask whether the old dossier must listen, and the new one is an original that never has to.
 """

@@ -2,7 +2,7 @@
 sealed key for another's, says that it "replaces this home's earlier key", and keeps it in `replaced-key-1` under the old passphrase.
 Whoever takes the stopped laptop, and knows only the old passphrase, reads everything. No earlier copy of the home is needed.
 
-Promises: 88 (one wrong byte is repaired), 93, 99. OPERATING.md: a replaced key "is sealed and unsealed with the home around it".
+Promises: 88 (one wrong byte is repaired), 93, 99. The manual: a replaced key "is sealed and unsealed with the home around it".
 Right result: nothing in the home opens with the old passphrase.
 Cause: store ownership.rs `was_sealed_by_another` takes a damaged `key-check` for another key's, so keyring.rs `make_way` moves the home's own key aside.
 """

@@ -2,7 +2,7 @@
 offline, so the ticket leads to Cy's unaltered peer, which has not heard. Ben is told "Your copy is complete", and not whose it is.
 He has named only Ann and heard only Cy, yet his home waits for nobody, and Cy gets his new text.
 
-Promises: 91, 13, 29. OPERATING.md: "The first member to call may be someone whose removal it has forgotten". THREAT_MODEL.md: "Join through someone you trust".
+Promises: 91, 13, 29. The manual: "The first member to call may be someone whose removal it has forgotten". THREAT_MODEL.md: "Join through someone you trust".
 Right result: Cy is sent nothing until Ben has heard a second member or a hub, as when the same copy comes by bundle (the control).
 Cause: node dossier/open.rs calls `note_restored` for a lost disk only in `complete_by_bundle`. On `Event::Completed` it holds back votes alone, whoever the source was.
 """

@@ -4,7 +4,7 @@ Ann's home is in a vault that closes by force when her lid does, and that she op
 So `revoke` works on the files itself, and calls the removal final. The peer never hears of it, and sends Mal what Ann types next.
 An overlay that is mounted twice stands in for gocryptfs. With CONTROL=1 it stays open.
 
-Promise: OPERATING.md, "A stolen laptop": peers that are online enforce a removal within seconds.
+Promise: the manual, "A stolen laptop": peers that are online enforce a removal within seconds.
 Right result: Mal does not get the text. The command goes through the peer, or is refused, or the peer stops.
 Cause: a command asks for the running peer only if the home's lock is held, and the peer never checked that it still held it.
 Needs: root, unshare, mount, overlayfs

@@ -1,7 +1,7 @@
 """Ben copies his home before he joins this dossier, in which he at first only reads. He learns of Cy's removal, and his disk dies. He
 restores the home, reads last night's bundle, and starts writing. The home does not take itself for a restored one, and Cy gets his text.
 
-Promises: 91, 13, 29. OPERATING.md: a restored home "sends no text or exhibit until it has heard from two members, or a hub".
+Promises: 91, 13, 29. The manual: a restored home "sends no text or exhibit until it has heard from two members, or a hub".
 Right result: Cy is sent nothing, as when Ben had once typed there (the control), or brings his key back with `recover`.
 Cause: node dossier/open.rs `has_lost_a_disk` asks only whether the key has signed in this dossier or came by `recover`, and not whether the home is a copy.
 """

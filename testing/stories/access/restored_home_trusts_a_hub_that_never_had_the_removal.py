@@ -2,7 +2,7 @@
 ends her listening, as it must where nobody was removed. With CONTROL=1 both have visited the hub first.
 
 Promises: 13, 29 (restoring an old copy is safe), 91.
-Limit: docs/THREAT_MODEL.md#limits, "A restored home hears only those who lack a removal".
+Limit: docs/LIMITS.md, "A restored home hears only those who lack a removal".
 Right result: Mal gets nothing that Ann writes after a visit at which the hub had his removal.
 """
 from office import *

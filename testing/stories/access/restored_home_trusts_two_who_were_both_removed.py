@@ -2,7 +2,7 @@
 makes two members heard. With CONTROL=1 neither was removed, and her laptop sees just the same.
 
 Promises: 13, 29 (restoring an old copy is safe), 91.
-Limit: docs/THREAT_MODEL.md#limits, "A restored home hears only those who lack a removal".
+Limit: docs/LIMITS.md, "A restored home hears only those who lack a removal".
 Right result: one caller gets nothing, and two end the wait. Once Cy has been heard, the removed get nothing newer.
 """
 from office import *

@@ -2,7 +2,7 @@
 nothing, and must not keep his work from Cy for ever. With CONTROL=1 the hub does not stall.
 
 Promise: 118 (on a new network, hubs are asked for removals before anyone is served).
-Limit: docs/THREAT_MODEL.md#limits, "A hub stalls, is out of reach or hides a removal".
+Limit: docs/LIMITS.md, "A hub stalls, is out of reach or hides a removal".
 Right result: Cy gets Ben's work. Once the hub has answered, Mal gets nothing new.
 """
 import signal

@@ -1,7 +1,7 @@
 """Ben writes "Pets are not allowed", and Ann deletes the "not". His laptop is lost, and the block of his earlier comma is spoilt on her disk.
 That strands both edits. Hers is intact, but `excluded` shows it under neither name, and restoring both people's work brings the "not" back.
 
-Promise: 1 and 90, and OPERATING.md: restoring "quotes the older words that you had deleted".
+Promise: 1 and 90, and the manual: restoring "quotes the older words that you had deleted".
 Right: the clause comes back as it read, or her deletion is quoted, as it is in the control, where a comma of her own is spoilt.
 Cause: core pack/stranded.rs, `Sheet::apply`, reads one author at a time. Her sheet has none of his letters to delete, and his passes over her deletion.
 """

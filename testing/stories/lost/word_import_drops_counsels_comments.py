@@ -1,7 +1,7 @@
 """A fixed bug. It was this: a Word file comes back from the other side's counsel with a comment and a tracked change. After its import the comment's words are nowhere,
 and the proposed figure reads as agreed text, written by whoever imported it. Only a passing notice says where the two were.
 
-Right result: the text is as it was agreed, and both the comment and the proposal are comments on their words, under counsel's name.
+Right result: the text is as it was agreed, the comment is on its words, and the proposal is a suggestion on its own. Both give counsel's name as the file's claim.
 Needs: chromium
 """
 import io, zipfile
@@ -39,12 +39,13 @@ def marked_up():
 def story():
     ann = founder("Ann")
     Page().bring_in(ann, "lease.docx", marked_up())
-    text, threads = ann.cat("lease"), {it["quote"]: it["remarks"][0]["text"] for it in ask(ann, "comments")}
+    text, threads = ann.cat("lease"), {it["quote"]: [(said["text"], said["claimed_author"]) for said in it["remarks"]] for it in ask(ann, "comments")}
+    proposals = [(it["at"], it["was"], it["insert"], it["claimed_author"]) for it in ask(ann, "suggestions")["listed"]]
     assert "The director guarantees it." in text
-    if not all(it in threads.get("The director guarantees it.", "") for it in (REMARK, "Opposing Counsel")):
+    if threads != {"The director guarantees it.": [(REMARK, "Opposing Counsel")]}:
         yield f"counsel's comment is not on its words: {threads}"
-    if "The rent is 400 pounds." not in text or not all(it in threads.get("400", "") for it in ("975", "Opposing Counsel")):
-        yield f"counsel's proposal is not shown as one: {text!r}, {threads}"
+    if "The rent is 400 pounds." not in text or proposals != [(len("The rent is "), "400", "975", "Opposing Counsel")]:
+        yield f"counsel's proposal is not shown as one: {text!r}, {proposals}"
 
 
 tell(story)

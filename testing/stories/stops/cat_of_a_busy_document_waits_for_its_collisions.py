@@ -7,8 +7,6 @@ Promises: PERFORMANCE.md's target of 100 ms for views and commands at 2 million.
 Right result: `cat` prints a document within two seconds, at least when it has just done so.
 Cause: tideline-cli commands/text.rs waits for a survey of the whole document's collisions before it prints, and an edit has that begin afresh.
 
-Fails with: one keystroke after the first, took
-Known issue: Printing a busy document
 Played by: `testing/stories/run stops/cat_of_a_busy_document_waits_for_its_collisions`, since it measures time and takes minutes.
 """
 from office import *

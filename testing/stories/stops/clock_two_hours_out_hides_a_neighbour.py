@@ -2,7 +2,7 @@
 
 With CONTROL=1 it is half an hour out.
 
-Promise: README, "Laptops on one network find each other", and OPERATING.md, where `status` says why something is stuck.
+Promise: README, "Laptops on one network find each other", and the manual, where `status` says why something is stuck.
 Right result: Ben gets the edit.
 Needs: root, unshare, nsenter, ip, faketime
 """

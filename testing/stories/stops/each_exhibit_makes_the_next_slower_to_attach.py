@@ -5,10 +5,7 @@ The control puts all but the measured ones into another dossier.
 
 Promises: none names this. It is time that grows faster than the input.
 Right result: attaching a file costs about the same, however many the dossier has.
-Cause: tideline exhibits/lookup.rs builds and sorts the list of every exhibit to learn whether one name is free.
 
-Fails with: ms each to attach
-Known issue: Thousands of exhibits
 Played by: `testing/stories/run stops/each_exhibit_makes_the_next_slower_to_attach`, since it measures time.
 """
 from office import *

@@ -6,8 +6,6 @@ Promise: 23 (laptops that are never on together converge by a hub).
 Right result: Ann gets Ben's edit.
 Cause: net dialling.rs gives a dial eight seconds (DIAL_TIMEOUT) whatever the round trip, and entering the relay takes four round trips of those.
 
-Fails with: syncs failed on a line that loses nothing
-Known issue: Without UDP
 Needs: root, unshare, nsenter, ip, nft
 """
 from wires import *

@@ -3,7 +3,7 @@
 Ben's office password has changed, and HTTPS_PROXY still has the old one. A directory that locks an account after ten wrong tries
 does so within the one `sync`. With CONTROL=1 the variable has the new password.
 
-Promise: OPERATING.md on proxies, and CLI.md, where an error has a cause and a hint.
+Promise: the manual on proxies, and CLI.md, where an error has a cause and a hint.
 Right result: a 407 is tried a few times at most, and `sync` says that the proxy did not take the password.
 Needs: root, unshare, nsenter, ip, nft
 """

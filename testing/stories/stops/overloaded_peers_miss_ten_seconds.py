@@ -1,6 +1,6 @@
 """When 200 busy peers share four cores, a laptop that returns can take over a minute to catch up.
 
-Cause: the peak uses over nine cores of twelve, and four fall behind (docs/SCALE.md, "Overload").
+Cause: the peak uses over nine cores of twelve, and four fall behind (docs/SCALE.md, "One machine").
 Fix: less work for each delivery. A profile shows no one cause.
 Needs: a quiet machine, 16 GB of memory, a quarter of an hour
 

@@ -2,7 +2,7 @@
 whose removal both she and the hub have lost. With CONTROL=1 Cy comes back too.
 
 Promises: 8, 29, 91.
-Limit: docs/THREAT_MODEL.md#limits, "A restored home waits for a second member".
+Limit: docs/LIMITS.md, "A restored home waits for a second member".
 Right result: Ben gets her work once Cy has come back or she has said that he is still a member, and not before.
 """
 from collections.abc import Iterator

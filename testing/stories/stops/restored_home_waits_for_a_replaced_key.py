@@ -2,7 +2,7 @@
 removed, and has replaced the witness by a key of his own. With CONTROL=1 Cy keeps her key.
 
 Promises: 8, 29, 91.
-Limit: docs/THREAT_MODEL.md#limits, "A restored home waits for a second member".
+Limit: docs/LIMITS.md, "A restored home waits for a second member".
 Right result: her work reaches them once she says that either is still a member, and not before.
 """
 from office import *

@@ -2,7 +2,7 @@
 knows, Cy joined after the backup and holds Ben's removal. With CONTROL=1 there is no Cy.
 
 Promises: 8 (connected peers converge in ten seconds), 29, 91.
-Limit: docs/THREAT_MODEL.md#limits, "A restored home waits for a second member".
+Limit: docs/LIMITS.md, "A restored home waits for a second member".
 Right result: she is told whom it waits for. Once she says that Ben is still a member, the two converge.
 """
 from office import *

@@ -1,7 +1,7 @@
 """Ann's parcel expires before the archive collects it. The archive is restored from a backup that awaits that work.
 The hub then brings the work, and the archive reads Ann's whole bundle too. Its backups still fail.
 
-Promise: 27, and OPERATING.md: it "waits for a direct sync or a later whole bundle".
+Promise: 27, and the manual: it "waits for a direct sync or a later whole bundle".
 Right: they pass. In the control its disk is not lost.
 Cause: tideline history/transfer.rs, `brings_rest`, wants a bundle that adds operations, and no answer at a hub ends the wait.
 """

@@ -3,7 +3,7 @@
 Ben's peer runs, the dossier has a hub, and he is fetching a scan from Ann while containers start and stop.
 With CONTROL=1 they do not.
 
-Promise: GUIDE.md, where an exhibit comes from anyone who has it and is online.
+Promise: the manual, where an exhibit comes from anyone who has it and is online.
 Right result: the fetch ends with the file.
 Needs: root, unshare, nsenter, ip
 """

@@ -1,7 +1,7 @@
 """Ben backs up his stopped home with `tar --atime-preserve`. A snapshot by `cp -al` does the same. Nothing is restored, but the live
 home now takes itself for an old copy. It sends none of his work to the colleague beside him, after every such backup.
 
-Promises: 8. OPERATING.md advises copying the stopped home, and lists only moving it, losing records, or changing owner or mode as having this effect.
+Promises: 8. The manual advises copying the stopped home, and lists only moving it, losing records, or changing owner or mode as having this effect.
 Right result: the two agree, as they do after a plain `tar`.
 Cause: store anchor.rs tells a copy by its witness's change time alone, which also moves when a tool puts the access time back or adds a link.
 """

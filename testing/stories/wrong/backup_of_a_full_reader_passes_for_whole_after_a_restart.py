@@ -2,7 +2,7 @@
 goes to another disk, says "the whole history" and passes `verify`, without the report. With no peer running, the same follows any failed `sync`.
 With CONTROL=1 the peer is not restarted, and the backup fails.
 
-Promises: 27. OPERATING.md: "`verify` fails if the bundle says that it lacks work: the copy was damaged, half received or awaiting work".
+Promises: 27. The manual: "`verify` fails if the bundle says that it lacks work: the copy was damaged, half received or awaiting work".
 Right result: the backup has the report, or one of its two commands fails.
 Cause: the mailbox's shortage, like node dossier/awaited.rs, is saved in a record that has no room in reserve, so it ends with the process.
 

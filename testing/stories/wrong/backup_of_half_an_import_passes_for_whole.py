@@ -1,7 +1,7 @@
 """Only the first part of Ann's large import reaches the hub, which is short of room. A lid that closes does the same. The reader's
 `status` and `export` say that a document is cut short, but its backup says "the whole history", and `verify` passes it without a word.
 
-Promises: 27, 114 (a partly arrived large change is flagged). OPERATING.md: `verify` fails if the copy was "awaiting work".
+Promises: 27, 114 (a partly arrived large change is flagged). The manual: `verify` fails if the copy was "awaiting work".
 Right result: the backup has the whole report, or one of its two commands fails until the rest comes or `accept-part` is run.
 Cause: neither `Extent::of` in tideline history/bundle.rs nor history/verify.rs looks for an unfinished change, though the file itself shows it.
 """

@@ -1,7 +1,7 @@
 """A colleague's work expires at the hub before the reader collects it. `sync` and `status` say "your copy may lack work", but the
 nightly backup says "It holds the whole history", and `verify` passes it.
 
-Promises: 27, 117. OPERATING.md: `verify` fails if the copy was "awaiting work".
+Promises: 27, 117. The manual: `verify` fails if the copy was "awaiting work".
 Right result: the backup has that work, or one of its two commands fails until the gap is answered.
 Cause: tideline history/bundle.rs `Extent::of` does not ask the mailboxes whether a gap is open.
 """

@@ -1,7 +1,7 @@
 """The always-on reader's disk is full, so it turns Dee's report away. Its nightly backup says "the whole history" and passes `verify`,
 without that report. It takes a Dee who was once removed with work unsent, and has been let back in. The control's Dee was never removed.
 
-Promises: 27. OPERATING.md: "`verify` fails if the bundle says that it lacks work: the copy was damaged, half received or awaiting work".
+Promises: 27. The manual: "`verify` fails if the bundle says that it lacks work: the copy was damaged, half received or awaiting work".
 Right result: the backup has the report, or one of its two commands fails.
 Cause: node dossier/awaited.rs `is_missing` took an operation for present if any branch of its author's log was as long. Someone who is
 let back in forks from her last edit that counts, so all that she wrote was taken for present until it outgrew her excluded work.

@@ -1,7 +1,7 @@
 """The reader awaits a report that a broken sync showed it, so its backup rightly fails `verify`. Its disk dies, and that backup is read into
 a home with its key. `bundle read` and `status` say nothing of the lack, and the next backup passes as "the whole history", with no report.
 
-Promise: 27 and 76, and OPERATING.md: the waiting "ends when the work comes or that person is removed", or with `accept-loss`.
+Promise: 27 and 76, and the manual: the waiting "ends when the work comes or that person is removed", or with `accept-loss`.
 Right: backups fail until the report has come or is given up, as they do on the first disk.
 Cause: tideline history/bundle.rs, `Extent::is_complete`, is true of `Behind`, and history/transfer.rs, `read_bundle`, keeps nothing of the extent.
 """

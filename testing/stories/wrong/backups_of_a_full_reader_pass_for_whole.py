@@ -1,7 +1,7 @@
 """The always-on reader's disk is full, so it turns a colleague's report away. Its nightly backup goes to another disk, says "the whole
 history", and passes `verify`. That is so whether the report waits at a hub, as `status` says, or was refused in a direct sync.
 
-Promises: 27. OPERATING.md: "`verify` fails if the bundle says that it lacks work: the copy was damaged, half received or awaiting work".
+Promises: 27. The manual: "`verify` fails if the bundle says that it lacks work: the copy was damaged, half received or awaiting work".
 Right result: the backup has the report, or one of its two commands fails.
 Cause: tideline history/bundle.rs `Extent::of` never asks what waits at a hub. For a direct sync, node dossier/awaited.rs keeps what
 was refused only in a record, which the full disk does not take, and so the running peer forgets it when the session ends.

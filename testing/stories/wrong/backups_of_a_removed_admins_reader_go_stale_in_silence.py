@@ -1,7 +1,7 @@
 """Ben sets up the always-on reader while Ann removes him, so its grant falls too. `status` tells it "You have been removed from this
 dossier. Your copy stops here", but every nightly backup still says "the whole history" and passes `verify`.
 
-Promises: 27. OPERATING.md: `verify` fails if the copy's "owner had been removed".
+Promises: 27. The manual: `verify` fails if the copy's "owner had been removed".
 Right result: one of the backup's two commands fails, as it does for a reader who is removed by name.
 Cause: tideline history/bundle.rs `Extent::of` says `Stopped` only if the roster has a standing for this key, and a grant that does not stand leaves none.
 """

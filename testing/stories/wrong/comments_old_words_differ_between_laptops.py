@@ -2,9 +2,7 @@
 
 With CONTROL=1 he leaves it alone.
 Right result: laptops with the same operations quote the same words.
-Cause: `former_quotes` in the core's dossier/remarks.rs takes the deletion that arrived first.
-Fails with: the old words differ
-Known issue: A comment's old words
+Cause: `former_quotes` in the core's dossier/remarks.rs took the deletion that arrived first.
 """
 from clients import apart, ask, comment
 from office import FAULT, Peer, tell

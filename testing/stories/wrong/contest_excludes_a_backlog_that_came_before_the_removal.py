@@ -2,7 +2,7 @@
 She contests, which excludes the whole report, as it would one that he had backdated. With CONTROL=1 the report has reached her.
 
 Promises: 17, 38.
-Limit: docs/THREAT_MODEL.md#limits, "A contest excludes the junior's long unsent work".
+Limit: docs/LIMITS.md, "A contest excludes the junior's long unsent work".
 Right result: a report that had reached her stays. One that had not can be restored whole.
 """
 from office import *

@@ -2,7 +2,7 @@
 
 With CONTROL=1 she happens to look at the list again before he goes.
 
-Promise: GUIDE.md, "Exhibits" (a file with no other known copy is marked).
+Promise: the manual, "Exhibits" (a file with no other known copy is marked).
 Right result: `exhibits` at Ann does not name Ben as a holder.
 """
 from office import *

@@ -3,9 +3,6 @@
 With CONTROL=1 only Ann chooses.
 Promises: 34.
 Right result: some wording gives her line once, and no other.
-Cause: each choice types the line again around her word. Why the card keeps a second line is not traced.
-Fails with: no wording gives her text
-Known issue: A choice made twice
 """
 from clients import apart, ask
 from office import FAULT, Peer, tell

@@ -20,7 +20,7 @@ HISTORY, EACH_SIDE, EXCLUDED, PROMISE_S = 2_000_000, 10_000, 500, 10
 # For each return: who is removed, who wrote Ann's side, and the peers that carry her side and Ben's.
 RETURNS = {"directly": ("p1", "p10..p149", "p2", "p3"), "through a hub": ("p4", "p150..p299", "p5", "p6")}
 # What a view says of its own laptop, and not of the dossier.
-LOCAL_FIELDS = {"is_you", "operations", "claimed_at_s", "here", "holders", "at_risk", "fetched_bytes", "keeps_all"}
+LOCAL_FIELDS = {"is_you", "operations", "claimed_at_s", "here", "holders", "at_risk", "at_hub", "fetched_bytes", "keeps_all"}
 
 
 def make_homes() -> None:

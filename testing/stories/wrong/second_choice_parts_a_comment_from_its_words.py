@@ -3,9 +3,6 @@
 With CONTROL=1 she chooses the other at once.
 Promises: 35.
 Right result: the comment is on its word in the copy that stays.
-Cause: not traced. The undo types the deleted copy again, and the comment does not follow it there.
-Fails with: the comment has lost its words
-Known issue: A comment after an undo
 """
 from clients import apart, ask, comment
 from office import FAULT, Peer, tell

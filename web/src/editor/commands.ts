@@ -2,6 +2,8 @@
 
 import type { EditorState, Line, StateCommand, TransactionSpec } from "@codemirror/state";
 import { EMPHASES, type Emphasis, ON, type Span } from "../format/formatting";
+import type { Numbered } from "../format/numbering";
+import { referenceAt } from "../format/references";
 import { withStartsPassedOn } from "../format/starts";
 import {
   DEEPEST,
@@ -18,6 +20,7 @@ import {
   explain,
   formatted,
   formattingOf,
+  numbering,
   styleOf,
   styleSpan,
   wantFormats,
@@ -68,10 +71,10 @@ export function toggleEmphasis(attribute: Emphasis): StateCommand {
 export const clearFormatting = command((state) => {
   const { from, to, empty } = state.selection.main;
   if (empty) return { effects: wantNext.of(Object.fromEntries(EMPHASES.map((it) => [it, ""]))) };
-  const attributes = [...EMPHASES, "link"] as const;
-  return formatting(
-    attributes.map((attribute) => ({ attribute, from: from + 1, to: to + 1, value: "" })),
-  );
+  const links = formattingOf(state).spans(from + 1, to + 1, ["link"]);
+  const emphases = EMPHASES.map((attribute) => ({ attribute, from: from + 1, to: to + 1 }));
+  const cleared = [...emphases, ...links.filter(({ value }) => !referenceAt(value))];
+  return formatting(cleared.map((it) => ({ ...it, value: "" })));
 });
 
 /** The link at the cursor or around the selection, or else the selection with no address. */
@@ -81,7 +84,7 @@ export function linkAt(state: EditorState): { from: number; to: number; address:
   const link = formattingOf(state)
     .runs.link.between(line.from + 1, line.to + 1)
     .find((it) => it.value && it.from <= from + 1 && to + 1 <= it.to);
-  return link
+  return link && !referenceAt(link.value)
     ? { from: link.from - 1, to: link.to - 1, address: link.value }
     : { from, to, address: "" };
 }
@@ -131,30 +134,65 @@ export function toggleStyle(kind: "bullet" | "number" | "quote"): StateCommand {
     const isOn = styleOf(state, currentLine(state)).kind === kind;
     return restyle(state, (old) => {
       if (isOn) return PLAIN;
-      return kind === "quote"
-        ? { kind }
-        : { kind, depth: isItem(old) ? old.depth : Math.max(0, indentOf(old) - 1) };
+      if (kind === "quote") return { kind };
+      const depth = isItem(old) ? old.depth : Math.max(0, indentOf(old) - 1);
+      return likeItsLevel(state, { kind, depth });
     });
   });
 }
 
 /** Moves list items in or out. An outermost item that is moved out leaves its list. */
 export function indent(by: 1 | -1): StateCommand {
-  const move = (style: Style): Style => {
+  const move = (state: EditorState, style: Style): Style => {
     if (!isItem(style)) return indentOf(style) ? indented(indentOf(style) + by) : style;
-    return atDepth(style, Math.min(DEEPEST, style.depth + by));
+    return atDepth(state, style, Math.min(DEEPEST, style.depth + by));
   };
   return command((state) =>
-    isInList(styleOf(state, currentLine(state))) ? restyle(state, move) : undefined,
+    isInList(styleOf(state, currentLine(state)))
+      ? restyle(state, (it) => move(state, it))
+      : undefined,
   );
 }
 
 /** An item that carries on after a gap does so at any depth, or the lists around it would start again. */
-function atDepth(item: Item, depth: number): Style {
+function atDepth(state: EditorState, item: Item, depth: number): Style {
   if (depth < 0) return PLAIN;
-  const keepsStart = depth === item.depth || (item.kind === "number" && item.start === "+");
-  return keepsStart ? { ...item, depth } : { kind: item.kind, depth };
+  if (depth === item.depth) return item;
+  const keepsStart = item.kind === "number" && item.start === "+";
+  return likeItsLevel(state, keepsStart ? { ...item, depth } : { kind: item.kind, depth });
 }
+
+/** The lines of the numbered items at some depth, in the list at the cursor as far as its clauses count on. */
+function levelAt(state: EditorState, depth: number): number[] {
+  const [own, lines] = [currentLine(state).number, [] as number[]];
+  for (const [line, clause] of numbering(state).clauses) {
+    const beginsList = !clause.depth && clause.number === 1;
+    if (beginsList && line > own) break;
+    if (beginsList) lines.length = 0;
+    if (clause.depth === depth) lines.push(line);
+  }
+  return lines;
+}
+
+/** An item that comes to a level at the cursor is dotted if the nearest there is. */
+function likeItsLevel(state: EditorState, item: Item): Item {
+  if (item.kind !== "number") return item;
+  const lines = levelAt(state, item.depth);
+  const nearest = lines.findLast((it) => it <= currentLine(state).number) ?? lines[0];
+  return { ...item, isDotted: numbering(state).clauses.get(nearest)?.isDotted };
+}
+
+/** Numbers all of the cursor's level as 4.2, or as (b) again. */
+export const toggleDots = command((state) => {
+  const own = styleOf(state, currentLine(state));
+  if (own.kind !== "number" || !own.depth) return;
+  const lines = levelAt(state, own.depth).map((it) => state.doc.line(it));
+  return formatting(
+    lines.map((it) =>
+      styleSpan(it.from, { ...(styleOf(state, it) as Numbered), isDotted: !own.isDotted }),
+    ),
+  );
+});
 
 /** Has the first selected item start at a number, or carry on from the list before. */
 export function startNumbering(start: number | "+"): StateCommand {
@@ -169,14 +207,14 @@ export function startNumbering(start: number | "+"): StateCommand {
 export const removeStyle = command((state) => {
   const [{ from, empty }, line] = [state.selection.main, currentLine(state)];
   const style = styleOf(state, line);
-  const isSetOff = isInList(style) || style.kind === "quote" || style.kind === "picture";
+  const isSetOff = isInList(style) || /quote|picture|break/.test(style.kind);
   const isDue = empty && from === line.from && (isSetOff || (!from && style.kind !== "plain"));
-  return isDue ? stepOut(line, style) : undefined;
+  return isDue ? stepOut(state, line, style) : undefined;
 });
 
 /** Moves an item out by one level, and makes any other paragraph plain. */
-export function stepOut(line: Line, style: Style): TransactionSpec {
+export function stepOut(state: EditorState, line: Line, style: Style): TransactionSpec {
   return formatting([
-    styleSpan(line.from, isItem(style) ? atDepth(style, style.depth - 1) : PLAIN),
+    styleSpan(line.from, isItem(style) ? atDepth(state, style, style.depth - 1) : PLAIN),
   ]);
 }

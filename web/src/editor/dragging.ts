@@ -5,6 +5,7 @@ import { type RichText, shiftSpans } from "../format/formatting";
 import { styledLines } from "../format/numbering";
 import { deletable } from "./bounds";
 import { insertion } from "./insertion";
+import { anchorsOutside } from "./references";
 import { formattingOf, numbering, styleSpan } from "./state";
 
 /** One change that moves or copies the selection to a place outside it, and what the user should be told. */
@@ -15,7 +16,7 @@ export function dragging(state: EditorState, at: number, isCopy: boolean) {
   };
   const removed = state.update({ ...removal, filter: false });
   const place = removed.changes.mapPos(at);
-  const { spec, cautions } = insertion(removed.state, place, place, selected(state));
+  const { spec, cautions } = insertion(removed.state, place, place, selected(state, isCopy));
   const head = spec.selection.anchor;
   const anchor = head - (removed.state.changes(spec.changes).newLength - removed.newDoc.length);
   const arrival = { ...spec, selection: { anchor, head }, sequential: true };
@@ -26,9 +27,14 @@ export function dragging(state: EditorState, at: number, isCopy: boolean) {
   return { transaction, cautions };
 }
 
-function selected(state: EditorState): RichText {
+function selected(state: EditorState, isCopy: boolean): RichText {
   const [{ from, to }, formatting] = [state.selection.main, formattingOf(state)];
-  const spans = formatting.spans(from + 1, to + 1).filter((it) => it.attribute !== "paragraph");
+  const staying = anchorsOutside(state, from, isCopy ? from : to);
+  const spans = formatting
+    .spans(from + 1, to + 1)
+    .filter(
+      (it) => it.attribute !== "paragraph" && !(it.attribute === "anchor" && staying.has(it.value)),
+    );
   for (const [number, style] of styledLines(state.doc, formatting)) {
     if (!isTaken(state, number)) continue;
     // Part of an item counts on in its list, whose start stays with the rest.

@@ -1,7 +1,7 @@
 // Draws the formatting of what is on screen, so the cost of a keystroke does not grow with the document.
 //
 // No formatting hides a character, except that a table's tabs are drawn as its rules and the sign of
-// a footnote as its number.
+// a footnote or a reference as its number.
 
 import type { EditorState, Line, Range } from "@codemirror/state";
 import {
@@ -13,9 +13,11 @@ import {
   WidgetType,
 } from "@codemirror/view";
 import { EMPHASES } from "../format/formatting";
-import { bulletAt, itemLabel } from "../format/numbering";
+import { bulletAt, labelOf as clauseLabel } from "../format/numbering";
+import { BROKEN, REFERENCE_SIGN, referenceAt } from "../format/references";
 import { exhibitAt, NOTE_SIGN, safeAddress, spellStyle, type Style, TAGS } from "../format/styles";
 import { PictureWidget } from "./pictures";
+import { readingOf } from "./references";
 import { formatted, formattingOf, numbering, styleOf } from "./state";
 import { cellsOf } from "./tables";
 
@@ -71,6 +73,8 @@ function drawLine(state: EditorState, line: Line, drawn: Drawn, cellMarks: Drawn
     Object.assign(attributes, { class: "item", style: `--depth: ${style.depth}` });
   else if (style.kind === "plain" && style.indent)
     Object.assign(attributes, { class: "item", style: `--depth: ${style.indent - 1}` });
+  else if (style.kind === "break" || style.kind === "header")
+    attributes.class = `page-${style.kind}`;
   else if (style.kind === "note") attributes.class = "footnote";
   else if (style.kind === "picture") {
     attributes.class = "picture";
@@ -98,8 +102,10 @@ function directionOf(state: EditorState, { from, to }: { from: number; to: numbe
 
 function labelOf(state: EditorState, line: Line, style: Style): string | undefined {
   if (style.kind === "bullet") return bulletAt(style.depth);
-  if (style.kind === "number")
-    return itemLabel(style.depth, numbering(state).items.get(line.number) ?? 1);
+  if (style.kind === "number") {
+    const { clauses } = numbering(state);
+    return clauseLabel(clauses.get(line.number) ?? { depth: style.depth, number: 1 });
+  }
   if (style.kind !== "note") return;
   const above = line.number > 1 && styleOf(state, state.doc.line(line.number - 1));
   if (above && spellStyle(above) === spellStyle(style)) return;
@@ -110,12 +116,19 @@ function drawCharacters(state: EditorState, start: number, end: number, drawn: D
   const spans = formattingOf(state).spans(start + 1, end + 1, [...EMPHASES, "link", "note"]);
   for (const { attribute, value, ...slots } of spans) {
     const [from, to] = [slots.from - 1, slots.to - 1];
-    if (!value || attribute === "paragraph" || attribute === "direction") continue;
+    if (!value || attribute === "paragraph" || attribute === "direction" || attribute === "anchor")
+      continue;
+    const reference = attribute === "link" && referenceAt(value);
     if (attribute === "note") {
       for (const { index } of state.sliceDoc(from, to).matchAll(new RegExp(NOTE_SIGN, "g"))) {
         const widget = new Sign("sup", "reference", String(numbering(state).notes.get(value)));
         drawn.push(Decoration.replace({ widget }).range(from + index, from + index + 1));
       }
+    } else if (reference) {
+      const reading = readingOf(state, reference);
+      const widget = new Sign("span", reading === BROKEN ? "cited broken" : "cited", reading);
+      for (const { index } of state.sliceDoc(from, to).matchAll(new RegExp(REFERENCE_SIGN, "g")))
+        drawn.push(Decoration.replace({ widget }).range(from + index, from + index + 1));
     } else if (attribute === "link") {
       const title = exhibitAt(value) ? "An exhibit" : safeAddress(value);
       if (title)

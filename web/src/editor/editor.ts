@@ -18,7 +18,10 @@ import { type Paragraph, paragraphsOf } from "../export/paragraphs";
 import type { Formatting } from "../format/formatting";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Collision, Marks, Moment, Reach } from "../peer/types";
+import type { Collision, Marks, Moment, Reach, Thread } from "../peer/types";
+import { suggestingKeys } from "../review/keys";
+import { redline } from "../review/redline";
+import { isSuggesting, Suggester } from "../review/suggester";
 import { Outbox } from "../text/outbox";
 import { toPoints, toUnits, wholePoints } from "../text/units";
 import { type Screen, Writer } from "../text/writer";
@@ -51,6 +54,10 @@ const NOTICE_HEIGHT_PX = 200;
 /** How many documents that are not open keep their undo history. */
 const REMEMBERED_DOCUMENTS = 20;
 
+/** The place of so many comments and suggestions is measured at a time, each of which takes the browser a moment. */
+const MOST_ANCHORS = 120;
+const LINE_PX = 24;
+
 const REFUSAL = "Nothing was changed. A colleague has since written there";
 
 const fromPeer = Annotation.define<true>();
@@ -78,12 +85,15 @@ export class Editor implements Screen {
   askForLink?: () => void;
   readonly pictures: Pictures;
   readonly writer: Writer;
+  /** It is there once the document is open. */
+  suggester?: Suggester;
 
   private history = new History();
   private readonly follower = new Follower();
   private collisions: Collision[] = [];
   private view?: EditorView;
   private stopFollowingMode?: () => void;
+  private relayout?: () => void;
   private subjectRange = { from: 0, to: 0 };
 
   constructor(
@@ -108,6 +118,7 @@ export class Editor implements Screen {
       left.set(this.document, { history, text: view.state.doc, version: writer.savedVersion });
       if (left.size > REMEMBERED_DOCUMENTS) left.delete(left.keys().next().value!);
     }
+    this.suggester?.drafts.close();
     this.writer.leave();
     this.view?.destroy();
     this.pictures.close();
@@ -115,6 +126,10 @@ export class Editor implements Screen {
 
   get text(): string {
     return this.view?.state.doc.toString() ?? "";
+  }
+
+  get state(): EditorState | undefined {
+    return this.view?.state;
   }
 
   get paragraphs(): Paragraph[] {
@@ -166,6 +181,61 @@ export class Editor implements Screen {
     this.reveal(mark.value ? toPoints(state.doc, mark.from) : lastAt, 0);
   }
 
+  revealSuggestion(id: string) {
+    const { view, suggester } = this;
+    const listed = suggester!.listed.peek().find(({ suggestion }) => suggestion.id === id);
+    if (listed) view!.dispatch({ selection: { anchor: listed.to }, scrollIntoView: true });
+    suggester!.choose(id);
+    view!.focus();
+  }
+
+  /** How far down the window each comment and suggestion that is in sight begins, by its id. */
+  anchorsInSight(all: Thread[]): Map<string, number> {
+    const [view, places] = [this.view!, new Map<string, number>()];
+    const { top, bottom } = view.scrollDOM.getBoundingClientRect();
+    const [first, last] = [top, bottom].map((it) => view.lineBlockAtHeight(it - view.documentTop));
+    const note = (id: string, from: number, to: number) =>
+      void (from <= last.to && to >= first.from && places.set(id, Math.max(from, first.from)));
+    // A comment whose words have gone has no mark.
+    for (const { id, at, quote, resolved } of all)
+      if (!quote && !resolved) note(id, toUnits(view.state.doc, at), toUnits(view.state.doc, at));
+    view.state.field(threads.field).between(first.from, last.to, (from, to, { spec }) => {
+      note(spec.id, from, to);
+    });
+    for (const { suggestion, from, to } of this.suggester!.listed.peek())
+      note(suggestion.id, from, to);
+    const tops = [...places]
+      .slice(0, MOST_ANCHORS)
+      .map(([id, at]) => [id, this.topAt(at)] as const);
+    return new Map(tops.filter(([, at]) => at > top - LINE_PX && at < bottom));
+  }
+
+  get topOfSubject(): number {
+    return this.topAt(this.subjectRange.from);
+  }
+
+  /** Tells, at most once a frame, that lines may have moved on screen, until the returned function is called. */
+  onRelayout(listener: () => void): () => void {
+    let frame: number | undefined;
+    const tell = () => ((frame = undefined), listener());
+    this.relayout = () => (frame ??= requestAnimationFrame(tell));
+    return () => {
+      this.relayout = undefined;
+      if (frame) cancelAnimationFrame(frame);
+    };
+  }
+
+  /** Scrolls the text for a wheel that turns beside it. */
+  scrollBy({ deltaY, target }: WheelEvent) {
+    const card = (target as Element).closest(".track > *");
+    if (!card || card.scrollHeight <= card.clientHeight) this.view?.scrollDOM.scrollBy(0, deltaY);
+  }
+
+  private topAt(position: number): number {
+    const view = this.view!;
+    return view.coordsAtPos(position)?.top ?? view.lineBlockAt(position).top + view.documentTop;
+  }
+
   /** Takes the selection, or else the word at the cursor, as the subject of a comment. */
   beginComment(): boolean {
     if (!this.view || this.view.state.readOnly) return false;
@@ -214,16 +284,20 @@ export class Editor implements Screen {
     const extensions = [formatted.init(() => unedited(formatting)), this.extensions(), mode.of([])];
     const state = EditorState.create({ doc: leftUnsaved.apply(text), extensions });
     const dispatchTransactions = (all: readonly Transaction[]) => {
+      const suggested = isSuggesting.peek() && all.find(isEdit);
+      if (suggested) return this.suggester!.take(suggested);
       // The writer hears first, so that no failure to draw can leave an edit on screen and unsaved.
       for (const edit of all.filter(isEdit)) {
         this.history.record(edit);
         this.writer.edit(edit.changes, edit.state.field(formatted).set);
       }
       for (const own of all.filter((it) => !it.annotation(fromPeer))) this.follower.record(own);
+      for (const it of all) if (it.docChanged) this.suggester?.map(it.changes);
       view.update(all);
     };
     const view = new EditorView({ state, parent: this.parent, dispatchTransactions });
     this.view = view;
+    this.suggester = new Suggester(this.dossier, this.document, view);
     const earlier = left.get(this.document);
     if (earlier?.text.eq(view.state.doc)) this.history = earlier.history;
     left.delete(this.document);
@@ -250,7 +324,10 @@ export class Editor implements Screen {
   change(changes: ChangeSet, formatting: Formatting, continues = false) {
     const [effects, annotations] = [showFormatting.of(formatting), fromPeer.of(true)];
     const followed = this.view && this.follower.follow(this.view.state, changes);
-    const continued = continues ? this.view?.state.selection.map(changes, 1) : undefined;
+    // Someone whose suggestion is accepted as they type it goes on after its words.
+    const isAccepted = isSuggesting.peek() && !!this.suggester?.atCursor;
+    const continued =
+      continues || isAccepted ? this.view?.state.selection.map(changes, 1) : undefined;
     const selection = followed ?? continued;
     this.view?.dispatch({ changes, selection, effects, annotations, filter: false });
     this.history.map(changes);
@@ -263,7 +340,8 @@ export class Editor implements Screen {
   mark(marks: Marks, locate: (points: number) => number) {
     const effects = drawMarks(marks, locate, this.dossier);
     // Redrawing the word that an input method is working on could end its composition.
-    if (!this.view?.composing) this.view?.dispatch({ effects });
+    if (this.view && !this.view.composing)
+      this.view.dispatch({ effects: [...effects, ...this.suggester!.list(marks, locate)] });
     this.latest.value = marks.latest ?? null;
     setKeys(
       this.company,
@@ -296,6 +374,7 @@ export class Editor implements Screen {
   }
 
   private replay(...[direction, state, dispatch]: Parameters<History["replay"]>): boolean {
+    if (isSuggesting.peek()) return (direction === "undo" && this.suggester!.undo(), true);
     const { message } = this.dossier.notices;
     if (this.history.replay(direction, state, dispatch)) {
       if (message.peek().startsWith(REFUSAL)) message.value = "";
@@ -312,6 +391,9 @@ export class Editor implements Screen {
     return [
       reading("Document text", this.dossier, this.pictures),
       composition,
+      suggestingKeys(() => this.suggester!),
+      [redline.field, redline.drawn],
+      EditorView.domEventObservers({ scroll: () => this.relayout?.() }),
       keymap.of([
         { key: "Mod-z", run: this.undo },
         { key: "Mod-y", run: this.redo },
@@ -370,6 +452,8 @@ export class Editor implements Screen {
     const { head } = state.selection.main;
     this.provenance.value = authorship.at(state, head)?.spec.attributes.title ?? "";
     this.thread.value = threads.at(state, head)?.spec.id;
+    this.suggester?.follow(selectionSet ? update.startState.selection.main.head : undefined);
+    this.relayout?.();
     if ((selectionSet || viewportChanged) && !docChanged && !this.writer.unsaved.peek())
       this.settled();
   }

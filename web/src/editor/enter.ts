@@ -28,8 +28,8 @@ export const newParagraph = command((state) => {
   const range =
     state.field(lineEnd) === null ? state.selection.main : { from: line.to, to: line.to };
   const style = styleOf(state, line);
-  const isEmpty = range.from === range.to && !line.length && style.kind !== "picture";
-  if (isEmpty && (style.kind !== "plain" || style.indent)) return stepOut(line, style);
+  const isEmpty = range.from === range.to && !line.length && !/picture|break/.test(style.kind);
+  if (isEmpty && (style.kind !== "plain" || style.indent)) return stepOut(state, line, style);
   const [{ from, to }, ...others] = deletable(state, range, " ");
   // Of whole lines, the ending that is spared is break enough.
   if (to < range.to && !others.length)

@@ -5,8 +5,10 @@ import { EditorState, type Transaction, type TransactionSpec } from "@codemirror
 import { EditorView } from "@codemirror/view";
 import { EMPHASES, shiftSpans, type Span } from "../format/formatting";
 import { styledLines } from "../format/numbering";
+import { referenceAt } from "../format/references";
 import { NOTE_SIGN, newNoteLabel, spellStyle } from "../format/styles";
 import { command, currentLine, formatting } from "./commands";
+import { lineReferred } from "./references";
 import { formattingOf, numbering, styleOf, styleSpan, wantFormats } from "./state";
 
 /** Where the text of each footnote starts, by its label. */
@@ -49,12 +51,16 @@ export const leaveFootnote = command((state) => {
   return own && { selection: { anchor: own.to - 1 } };
 });
 
-/** A click on a reference goes to its note. */
+/** A click on a reference goes to its note, or to its clause. */
 export const followingReferences = EditorView.domEventHandlers({
   click({ target }, view) {
-    if (!(target instanceof Element && target.matches(".reference"))) return false;
-    const label = formattingOf(view.state).at("note", view.posAtDOM(target) + 1);
-    const anchor = noteStarts(view.state).get(label);
+    if (!(target instanceof Element && target.matches(".reference, .cited"))) return false;
+    const [{ state }, slot] = [view, view.posAtDOM(target) + 1];
+    const reference = referenceAt(formattingOf(state).at("link", slot));
+    const line = reference && lineReferred(state, reference);
+    const anchor = line
+      ? state.doc.line(line).from
+      : noteStarts(state).get(formattingOf(state).at("note", slot));
     if (anchor !== undefined) view.dispatch({ selection: { anchor }, scrollIntoView: true });
     return true;
   },

@@ -29,13 +29,13 @@ export function labelWarning(tell: (warning: string) => void): Extension {
 }
 
 function strayIn(state: EditorState): string[] {
-  const { items } = numberingOf(state.doc, formattingOf(state));
+  const { clauses } = numberingOf(state.doc, formattingOf(state));
   const openings = [];
   let [number, from] = [1, 0];
   for (const text of state.doc.iterLines()) {
-    if (items.has(number) || /^\d/.test(text)) {
+    if (clauses.has(number) || /^\d/.test(text)) {
       const style = styleOf(state, state.doc.lineAt(from));
-      openings.push({ style, number: items.get(number), text: text.slice(0, OPENING_CHARS) });
+      openings.push({ style, clause: clauses.get(number), text: text.slice(0, OPENING_CHARS) });
     }
     [number, from] = [number + 1, from + text.length + 1];
   }

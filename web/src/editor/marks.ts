@@ -14,7 +14,7 @@ import { toUnits } from "../text/units";
 import { count, nameOf, shorten, tint } from "../words";
 
 /** Decorations that move with the text until they are replaced. */
-class Layer {
+export class Layer {
   readonly set = StateEffect.define<DecorationSet>();
   readonly field = StateField.define<DecorationSet>({
     create: () => Decoration.none,
@@ -74,7 +74,8 @@ export function drawMarks(marks: Marks, locate: (points: number) => number, doss
   for (const { length, author, reach } of marks.spans) {
     const [key, to] = [marks.authors[author], from + length];
     const attributes = { title: `${names[author]} wrote this · ${describeReach(reach)}` };
-    const state = !reach.awaited ? "" : reach.holders ? "provisional" : "provisional only-here";
+    const hasLeft = reach.holders > 0 || reach.left_at_hub;
+    const state = !reach.awaited ? "" : hasLeft ? "provisional" : "provisional only-here";
     if (key === dossier.me && state) own.push(...stretch(from, to, { class: state, attributes }));
     written.push(...stretch(from, to, { class: `written ${tint(key)} ${state}`, attributes }));
     from = to;

@@ -13,17 +13,19 @@ const LOADING_PAUSE_MS = 1000;
 
 export const pictureSource = Facet.define<Pictures, Pictures>({ combine: ([source]) => source });
 
-/** Has the pictures that are out of sight ready for the printer. */
+/** Has the pictures that are out of sight, and the names of cited exhibits, ready for the printer. */
 export const loadingPictures = ViewPlugin.define((view) => {
   const load = coalesce(async () => {
     const { state } = view;
     const wanted = styledLines(state.doc, formattingOf(state)).flatMap(([, style]) =>
       style.kind === "picture" ? style.exhibit : [],
     );
-    await state
-      .facet(pictureSource)
-      .loadHeld(wanted)
-      .catch(() => undefined);
+    const links = formattingOf(state).spans(1, state.doc.length + 1, ["link"]);
+    const source = state.facet(pictureSource);
+    await Promise.allSettled([
+      source.loadHeld(wanted),
+      source.loadNames(links.map((it) => it.value)),
+    ]);
   }, LOADING_PAUSE_MS);
   load();
   return {

@@ -9,7 +9,7 @@ import {
 } from "@codemirror/state";
 import { EMPHASES, type Emphasis, Formatting, type Span } from "../format/formatting";
 import { type Numbering, numberingOf } from "../format/numbering";
-import { NOTE_SIGN, nextStyle, PLAIN, parseStyle, spellStyle, type Style } from "../format/styles";
+import { NOTE_SIGN, nextStyle, PLAIN, spellStyle, type Style, styleAt } from "../format/styles";
 
 /** How the user wants some slots formatted, in the text after the transaction. */
 export const wantFormats = StateEffect.define<readonly Span[]>();
@@ -71,7 +71,7 @@ export function numbering(state: EditorState): Numbering {
 }
 
 export function styleOf(state: EditorState, line: Line): Style {
-  return parseStyle(formattingOf(state).at("paragraph", line.from));
+  return styleAt(formattingOf(state), line.from);
 }
 
 /** Gives a style to the paragraph that starts at a position. */
@@ -118,6 +118,10 @@ function spansToSet(transaction: Transaction, guessed: Formatting, wanted: Span[
     const [link, ...otherLinks] = formattingOf(state).spans(from + 1, to + 1, ["link"]);
     // Words that replace some of a link's, or all, are part of it.
     if (from < to && link.value && !otherLinks.length) typed.push({ ...link, ...slots });
+    // A clause whose words are all retyped is still the one that is referred to.
+    const anchors = formattingOf(state).spans(from + 1, Math.min(to, line.to) + 1, ["anchor"]);
+    const anchor = isTyped && from < to && anchors.find(({ value }) => value);
+    if (anchor) typed.push({ ...anchor, ...slots });
     const style = nextStyle(own ?? styleOf(state, line));
     for (let number = 2; inserted.lines >= number && style.kind !== "plain"; number++)
       typed.push(styleSpan(start + inserted.line(number).from, style));

@@ -10,7 +10,7 @@ import { describeMarksLeftOut } from "../export/marks";
 import { paragraphsOf } from "../export/paragraphs";
 import { type RichText, shiftSpans, type Span } from "../format/formatting";
 import { exhibitAt, PLAIN, parseStyle } from "../format/styles";
-import { attachPictures, readDocuments } from "../import/files";
+import { attachPictures, isMarkedUp, readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
@@ -22,6 +22,7 @@ import { goesAbove, insertion, wouldSplitRow } from "./insertion";
 import { pictureAtEnd } from "./keeping-pictures";
 import { offerFocus } from "./focus";
 import { insertPicture } from "./pictures";
+import { anchorsOutside } from "./references";
 import { formattingOf, styleOf } from "./state";
 
 const UNKNOWN_NUMBERS =
@@ -142,7 +143,8 @@ function insertCarried(
   { from, to }: { from: number; to: number },
   how: "paste" | "drop",
 ): boolean {
-  const [rich, plain] = [fromHtml(data.getData("text/html")), plainTextOf(data)];
+  const rich = fromHtml(data.getData("text/html"), anchorsOutside(view.state, from, to));
+  const plain = plainTextOf(data);
   const isRich = !!rich.spans.length || rich.addsCharacters || (!!rich.text && !plain.text);
   // Lines that are known to be plain must not take the style of the one that they go above.
   const isAbove = goesAbove(view.state, from, to, rich.text);
@@ -259,7 +261,7 @@ function dropText(view: EditorView, dossier: Dossier, event: DragEvent): boolean
   return true;
 }
 
-/** Inserts all of the files, or none. A PDF is offered as an exhibit instead, and a marked-up draft as a document. */
+/** Inserts all of the files, or none. A PDF is offered as an exhibit instead, and a marked-up draft is imported. */
 async function insertFiles(
   view: EditorView,
   dossier: Dossier,
@@ -275,7 +277,7 @@ async function insertFiles(
     return addPictures(view, dossier, files);
   }
   const read = await readDocuments(files);
-  if (read.some(({ annotations }) => annotations?.length)) return importDocuments(dossier, files);
+  if (read.some(({ word }) => word && isMarkedUp(word))) return importDocuments(dossier, files);
   await attachPictures(dossier, files, read);
   if (view.state.readOnly) return tell(dossier, refusal);
   if (!view.dom.isConnected)

@@ -6,10 +6,16 @@ import { Field, Form } from "../parts/Form";
 import type { Dossier } from "../peer/dossier";
 import { go } from "../route";
 import { count, listOf } from "../words";
+import { addFolder } from "./AddingFolder";
 import { attachFile, sizeOf } from "./files";
+import { chosen, foldersIn, walk } from "./folders";
+
+/** More files than this are added as a folder's are. */
+const ADDED_SINGLY = 20;
 
 /** Asks first, since every member may read an exhibit, and one that they have fetched stays theirs. */
 export function addExhibits(dossier: Dossier, dropped: File[] = []) {
+  if (dropped.length > ADDED_SINGLY) return addFolder(dossier, Promise.resolve(chosen(dropped)));
   openDialog("Add exhibits", <AddExhibits dossier={dossier} dropped={dropped} />);
 }
 
@@ -60,7 +66,11 @@ function AddExhibits({ dossier, dropped }: { dossier: Dossier; dropped: File[] }
             type="file"
             multiple
             disabled={!!sending}
-            onChange={({ currentTarget }) => setWaiting([...currentTarget.files!])}
+            onChange={({ currentTarget: { files } }) =>
+              files!.length > ADDED_SINGLY
+                ? addExhibits(dossier, [...files!])
+                : setWaiting([...files!])
+            }
           />
         </Field>
       )}
@@ -89,17 +99,27 @@ function AddExhibits({ dossier, dropped }: { dossier: Dossier; dropped: File[] }
   );
 }
 
-/** Offers to add the files that are dropped anywhere but on the text, until the result is called. */
+/** Offers to add the files that are dropped anywhere but on the text, and the folders, until the result is called. */
 export function catchDroppedFiles(dossier: Dossier): () => void {
   const listening = new AbortController();
+  // The text takes dropped files for itself, but has no use for a folder.
+  const takeFolder = (event: DragEvent) => {
+    if (!event.dataTransfer || !foldersIn(event.dataTransfer)) return;
+    take(event);
+    if (event.defaultPrevented) event.stopPropagation();
+  };
+  addEventListener("drop", takeFolder, { signal: listening.signal, capture: true });
   const take = (event: DragEvent) => {
     const isTaken = event.defaultPrevented || event.target instanceof HTMLInputElement;
     if (isTaken || !event.dataTransfer?.types.includes("Files")) return;
     // The browser would leave the page to show the file.
     event.preventDefault();
     if (event.type !== "drop") return;
-    if (dossier.canEdit.value) addExhibits(dossier, [...event.dataTransfer.files]);
-    else dossier.notices.message.value = "Nothing was added, because you cannot edit this dossier.";
+    const folders = foldersIn(event.dataTransfer);
+    if (!dossier.canEdit.value)
+      dossier.notices.message.value = "Nothing was added, because you cannot edit this dossier.";
+    else if (folders) addFolder(dossier, walk(folders));
+    else addExhibits(dossier, [...event.dataTransfer.files]);
   };
   for (const type of ["dragover", "drop"] as const)
     addEventListener(type, take, { signal: listening.signal });

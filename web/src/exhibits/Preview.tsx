@@ -1,100 +1,104 @@
-// Showing a picture or a PDF that a colleague has attached.
+// Showing a file that a colleague has attached, and that is on this laptop.
 
-import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { Failure } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
-import { shorten } from "../words";
-import type { Pdf } from "./pdf";
-import { read } from "./reading";
+import type { Dossier } from "../peer/dossier";
+import type { Exhibit } from "../peer/types";
+import { route } from "../route";
+import { UNREADABLE } from "./files";
+import { Pages } from "./Pages";
+import { useZoom } from "./Zoom";
 
-const SHOWN_CHARS = 200_000;
-const UNREADABLE = "This file cannot be shown. It may be damaged, or protected by a password.";
-
-/** A PDF opens at `page`. */
-export function Preview({ content, name, page }: { content: Blob; name: string; page?: number }) {
-  if (content.type === "application/pdf") return <Pages content={content} first={page ?? 1} />;
-  if (content.type.startsWith("image/")) return <Picture content={content} name={name} />;
-  return <Words content={content} />;
+export interface Shown {
+  dossier: Dossier;
+  exhibit: Exhibit;
 }
 
-/** What a search finds in a Word document, an e-mail or a text. */
-function Words({ content }: { content: Blob }) {
-  const [isOpen, setOpen] = useState(false);
-  const { value, failure } = useAnswer(
-    async () => (isOpen ? read(content) : undefined),
-    [content, isOpen],
+export function Preview({ type, ...shown }: Shown & { type: string }) {
+  if (type === "application/pdf") return <Pages {...shown} />;
+  if (type.startsWith("image/")) return <Picture {...shown} type={type} />;
+  return <Words {...shown} />;
+}
+
+/** What a search reads in any other file. It opens at the match that the address names. */
+function Words({ dossier, exhibit: { id: exhibit } }: Shown) {
+  const { at: first, length } = route.value;
+  const [at, setAt] = useState(first);
+  const [zoom, zoomButtons] = useZoom();
+  const { value, failure, isStale } = useAnswer(
+    () =>
+      dossier.get("exhibits/{exhibit}/words", { exhibit, at, length: at === first ? length : 0 }),
+    [at],
   );
-  const words = value?.parts.filter(Boolean).join("\n\n") ?? "";
+  const sheet = useRef<HTMLDivElement>(null);
+  useEffect(
+    () => sheet.current?.querySelector("mark")?.scrollIntoView({ block: "center" }),
+    [value],
+  );
+  const turn = (label: string, to?: number | null) => (
+    <button disabled={isStale || typeof to !== "number"} onClick={() => setAt(to!)}>
+      {label}
+    </button>
+  );
+  const hasWords = value?.parts.some(({ words }) => words.join("").trim());
   return (
     <>
-      <p class="soft">Only PDFs and photographs are shown here. Save a copy to open this one.</p>
-      <details onToggle={() => setOpen(true)}>
-        <summary>The words in it</summary>
-        <Failure message={failure} />
-        {value?.gap && <p class="note">It {value.gap}.</p>}
-        <p class="page-words" dir="auto">
-          {shorten(words, SHOWN_CHARS)}
-        </p>
-        {words.length > SHOWN_CHARS && <p class="note">Save a copy to read the rest.</p>}
-      </details>
+      <p class="soft">
+        Only PDFs and photographs are shown here. Save a copy to open this one as it is laid out.
+      </p>
+      <Failure message={failure} />
+      {value?.gap && <p class="note">It {value.gap}.</p>}
+      {value && hasWords && (
+        <>
+          <div class="buttons start pager">
+            <h2>The words in it</h2>
+            {(value.earlier ?? value.later ?? false) !== false && [
+              turn("Earlier", value.earlier),
+              turn("Later", value.later),
+            ]}
+            {zoomButtons}
+          </div>
+          <div ref={sheet} class="page-words" style={{ fontSize: `${zoom}em` }}>
+            {value.parts.map(({ place, words: [before, match, after] }, nth) => (
+              <p dir="auto">
+                {place && place !== value.parts[nth - 1]?.place && <small>{place}</small>}
+                {before}
+                {match && <mark>{match}</mark>}
+                {after}
+              </p>
+            ))}
+          </div>
+        </>
+      )}
     </>
   );
 }
 
-function Picture({ content, name }: { content: Blob; name: string }) {
-  const address = useMemo(() => URL.createObjectURL(content), [content]);
+function Picture({ dossier, exhibit: { id: exhibit, name }, type }: Shown & { type: string }) {
+  const { value: address, failure } = useAnswer(async () => {
+    const content = await dossier.get("exhibits/{exhibit}/content", { exhibit });
+    return URL.createObjectURL(content.slice(0, content.size, type));
+  }, []);
   const [isBroken, setBroken] = useState(false);
-  useEffect(() => () => URL.revokeObjectURL(address), [address]);
+  const [width, setWidth] = useState<number>();
+  const [zoom, zoomButtons] = useZoom();
+  useEffect(() => () => address && URL.revokeObjectURL(address), [address]);
   if (isBroken) return <p class="soft">{UNREADABLE}</p>;
-  return <img class="preview" src={address} alt={name} onError={() => setBroken(true)} />;
-}
-
-function Pages({ content, first }: { content: Blob; first: number }) {
-  const pdf = useMemo<Promise<Pdf>>(
-    async () => (await import("./pdf")).Pdf.open(content),
-    [content],
-  );
-  useEffect(() => () => void pdf.then((opened) => opened.close()), [pdf]);
-  const [number, setNumber] = useState(first);
-  const frame = useRef<HTMLDivElement>(null);
-  const { value, failure } = useAnswer(async () => {
-    const opened = await pdf;
-    const canvas = await opened.draw(number, frame.current!.clientWidth * devicePixelRatio);
-    return { canvas, text: await opened.text(number), number, pages: await opened.pages() };
-  }, [pdf, number]);
-  useEffect(() => frame.current!.replaceChildren(...(value ? [value.canvas] : [])), [value]);
-  const turn = (to: number) => to >= 1 && to <= value!.pages && setNumber(to);
+  if (!address) return <Failure message={failure} />;
   return (
     <>
-      {failure ? <p class="soft">{UNREADABLE}</p> : !value && <p class="soft">Drawing…</p>}
-      {value && value.pages > 1 && (
-        <div class="buttons start pager">
-          <button disabled={number === 1} onClick={() => turn(number - 1)}>
-            Previous
-          </button>
-          <label>
-            Page{" "}
-            <input
-              type="number"
-              value={number}
-              onChange={({ currentTarget }) => turn(Math.round(currentTarget.valueAsNumber))}
-            />{" "}
-            of {value.pages}
-          </label>
-          <button disabled={number === value.pages} onClick={() => turn(number + 1)}>
-            Next
-          </button>
-        </div>
-      )}
-      <div ref={frame} class="preview" role="img" aria-label={`Page ${value?.number ?? 1}`} />
-      {value?.text && (
-        <details>
-          <summary>The words on this page</summary>
-          <p class="page-words" dir="auto">
-            {value.text}
-          </p>
-        </details>
-      )}
+      <div class="buttons start pager">{zoomButtons}</div>
+      <div class="viewer" tabIndex={0} role="group" aria-label="Picture">
+        <img
+          class="preview"
+          src={address}
+          alt={name}
+          style={width ? { width: `calc(${zoom} * min(100%, ${width}px))` } : { maxWidth: "100%" }}
+          onLoad={({ currentTarget }) => setWidth(currentTarget.naturalWidth)}
+          onError={() => setBroken(true)}
+        />
+      </div>
     </>
   );
 }

@@ -1,15 +1,19 @@
 // Getting an exhibit's bytes, and telling what they are.
 
-import { request, startOf } from "../peer/client";
+import { type Problem, request } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import { address } from "../peer/routes";
 import type { Attached } from "../peer/types";
 
 /** The peer refuses more. */
 export const LARGEST_BYTES = 16 * 2 ** 30;
-/** A larger file is fetched only when the user asks, and is saved and not shown. */
+/** A larger file is fetched only when the user asks. */
 export const PREVIEW_BYTES = 100 * 2 ** 20;
 
+export const UNREADABLE =
+  "This file cannot be shown. It may be damaged, or protected by a password.";
+
+const EXTENSION = /(?<=.)(\.\w+)?$/;
 const SIGNATURE_BYTES = 1024;
 /** The only kinds that are shown, by how they begin. A drawing in SVG could hold a script. */
 const SIGNATURES = {
@@ -27,10 +31,19 @@ export async function contentOf(dossier: Dossier, exhibit: string): Promise<Blob
   return content.slice(0, content.size, await typeOf(content));
 }
 
-/** The type of an exhibit that is on this laptop, without reading all of it. */
-export async function typeOfHeld({ id: dossier }: Dossier, exhibit: string): Promise<string> {
-  const path = address("dossiers/{dossier}/exhibits/{exhibit}/content", { dossier, exhibit });
-  return typeOf(await startOf(path, SIGNATURE_BYTES));
+/** The bytes of an exhibit that is on this laptop, from one place up to another. */
+export function rangeOf(
+  dossier: Dossier,
+  exhibit: string,
+  from: number,
+  to: number,
+): Promise<Blob> {
+  return dossier.get("exhibits/{exhibit}/content", { exhibit, from, to });
+}
+
+/** The type of such an exhibit, without reading all of it. */
+export async function typeOfHeld(dossier: Dossier, exhibit: string): Promise<string> {
+  return typeOf(await rangeOf(dossier, exhibit, 0, SIGNATURE_BYTES));
 }
 
 /** The type of a file by its first bytes, if it is a kind that is shown. */
@@ -58,19 +71,32 @@ export async function attachFile(
     .slice(0, 1)
     .arrayBuffer()
     .catch(() => Promise.reject(failure("It is a folder, or cannot be read.")));
-  const { exhibits } = await dossier.get("exhibits");
-  const taken = new Set(exhibits.filter(({ deleted }) => !deleted).map(({ name }) => name));
-  let name = file.name;
-  for (let number = 2; taken.has(name); number++)
-    name = file.name.replace(/(?<=.)(\.\w+)?$/, (extension) => ` (${number})${extension}`);
-  if (signal?.aborted) throw failure("");
-  const path = address("dossiers/{dossier}/attach", { dossier: dossier.id, name });
-  const { exhibit } = await request<Attached>("POST", path, file, signal).catch(({ message }) => {
-    if (!signal?.aborted) throw failure(message);
-    throw new Error(
-      `“${file.name}” was on its way, so look under Exhibits to see whether it was added.`,
+  const send = (name: string) =>
+    request<Attached>(
+      "POST",
+      address("dossiers/{dossier}/attach", { dossier: dossier.id, name }),
+      file,
+      signal,
     );
-  });
+  const sendNumbered = async (problem: Problem) => {
+    if (problem.kind !== "conflict") throw problem;
+    const filter = file.name.replace(EXTENSION, "");
+    const { exhibits } = await dossier.get("exhibit-tree", { filter, limit: 2 ** 31 });
+    const taken = new Set(exhibits.map(({ name }) => name.normalize()));
+    let name = file.name;
+    for (let number = 2; taken.has(name.normalize()); number++)
+      name = file.name.replace(EXTENSION, (extension) => ` (${number})${extension}`);
+    return send(name);
+  };
+  if (signal?.aborted) throw failure("");
+  const { exhibit } = await send(file.name)
+    .catch(sendNumbered)
+    .catch(({ message }) => {
+      if (!signal?.aborted) throw failure(message);
+      throw new Error(
+        `“${file.name}” was on its way, so look under Exhibits to see whether it was added.`,
+      );
+    });
   return exhibit;
 }
 

@@ -3,15 +3,15 @@
 
 import {
   getDocument,
-  OPS,
+  PDFDataRangeTransport,
   type PDFDocumentProxy,
   PDFWorker,
+  TextLayer,
 } from "pdfjs-dist/legacy/build/pdf.mjs";
 import workerUrl from "pdfjs-dist/legacy/build/pdf.worker.min.mjs?url";
 // Scanners write pictures in these two formats. Importing their decoders puts them in the build.
 import "pdfjs-dist/wasm/jbig2.wasm?url";
 import "pdfjs-dist/wasm/openjpeg.wasm?url";
-import { wordsOf } from "./pdf-text";
 import { startWorker } from "./workers";
 
 // The maps of Chinese, Japanese and Korean characters. Importing them puts them in the build.
@@ -22,112 +22,87 @@ import.meta.glob("/node_modules/pdfjs-dist/cmaps/*.bcmap", {
 });
 
 /** No page is drawn with more pixels, whatever size it claims to be. */
-const MOST_PIXELS = 12_000_000;
-/** Pictures that fill this share of a page are more than a logo or a signature. */
-const SCANNED_SHARE = 0.1;
-/** A scanner writes the words that it has recognised in this mode, which paints nothing. */
-const INVISIBLE_TEXT = 3;
+const MOST_PIXELS = 24_000_000;
+/** The peer decrypts a file in segments of about this size. */
+const RANGE_BYTES = 256 << 10;
+
+/** Gives the bytes of the file from one place up to another. */
+type Reader = (from: number, to: number) => Promise<Blob>;
+
+export interface Drawing {
+  number: number;
+  canvas: HTMLCanvasElement;
+  /** The page's words, unseen, each over its own picture, so that they can be selected. */
+  layer: HTMLElement;
+  pieces: HTMLElement[];
+}
 
 export class Pdf {
-  /** Whether a font that has been read so far needs a map of characters that is not in the build. */
-  lacksMap = false;
-  private hasPinnedFile = false;
   private readonly document: Promise<PDFDocumentProxy>;
+  /** Fails once a part of the file could not be read, for which pdf.js would wait for ever. */
+  private readonly broken = Promise.withResolvers<never>();
 
-  static async open(file: Blob): Promise<Pdf> {
-    return new Pdf(file, await startWorker(workerUrl));
+  static async open(bytes: number, read: Reader): Promise<Pdf> {
+    return new Pdf(bytes, read, await startWorker(workerUrl));
   }
 
   private constructor(
-    file: Blob,
+    bytes: number,
+    read: Reader,
     private readonly thread: Worker,
   ) {
-    const worker = PDFWorker.create({ port: this.thread });
-    const load = async ({ kind, filename }: { kind: string; filename: string }) => {
-      const response =
-        /^[\w-]+\.(bcmap|wasm)$/.test(filename) &&
-        (await fetch(`/${filename}`).catch(() => undefined));
-      if (response && response.ok) return new Uint8Array(await response.arrayBuffer());
-      this.lacksMap ||= kind === "cMapUrl";
-      throw new Error(`There is no ${filename}.`);
-    };
+    const range = new PDFDataRangeTransport(bytes, null);
+    range.requestDataRange = (from, to) =>
+      void read(from, to)
+        .then(async (part) => range.onDataRange(from, new Uint8Array(await part.arrayBuffer())))
+        .catch(this.broken.reject);
     const BinaryDataFactory = class {
-      fetch = load;
+      async fetch({ filename }: { filename: string }) {
+        const response = /^[\w-]+\.(bcmap|wasm)$/.test(filename) && (await fetch(`/${filename}`));
+        if (response && response.ok) return new Uint8Array(await response.arrayBuffer());
+        throw new Error(`There is no ${filename}.`);
+      }
     };
     const options = {
-      worker,
+      worker: PDFWorker.create({ port: this.thread }),
       wasmUrl: "/",
       BinaryDataFactory,
       useWorkerFetch: false,
       verbosity: 0,
+      rangeChunkSize: RANGE_BYTES,
+      disableAutoFetch: true,
+      disableStream: true,
     };
-    this.document = file.arrayBuffer().then((data) => getDocument({ data, ...options }).promise);
+    this.document = Promise.race([getDocument({ range, ...options }).promise, this.broken.promise]);
   }
 
   async pages(): Promise<number> {
     return (await this.document).numPages;
   }
 
-  /** Returns a picture of a page, as wide as is asked if that is sensible. */
-  async draw(number: number, widthPx: number): Promise<HTMLCanvasElement> {
+  /** Draws a page, or the last if there is no such page, so many CSS pixels wide. */
+  draw(number: number, widthPx: number): Promise<Drawing> {
+    return Promise.race([this.paint(number, widthPx), this.broken.promise]);
+  }
+
+  private async paint(wanted: number, widthPx: number): Promise<Drawing> {
+    const number = Math.min(wanted, await this.pages());
     const page = await (await this.document).getPage(number);
-    const { width, height } = page.getViewport({ scale: 1 });
-    const scale = Math.min(widthPx / width, Math.sqrt(MOST_PIXELS / (width * height)));
-    const viewport = page.getViewport({ scale });
+    const shown = page.getViewport({ scale: widthPx / page.getViewport({ scale: 1 }).width });
+    const room = Math.sqrt(MOST_PIXELS / (shown.width * shown.height));
+    const viewport = shown.clone({ scale: shown.scale * Math.min(devicePixelRatio, room) });
     const size = { width: viewport.width, height: viewport.height };
     const canvas = Object.assign(document.createElement("canvas"), size);
-    await page.render({ canvas, viewport }).promise;
-    return canvas;
-  }
-
-  /** The words of a page. A scan has none, unless its scanner recognised them. */
-  async text(number: number): Promise<string> {
-    const page = await (await this.document).getPage(number);
-    const [{ items }, notes] = [await page.getTextContent(), await page.getAnnotations()];
-    const words = wordsOf(items.filter((item) => "str" in item));
-    this.hasPinnedFile ||= notes.some((it) => it.file);
-    // What was filled in on a form, or written on the page afterwards, is kept apart from its text.
-    const added = notes.flatMap(({ fieldValue, options, contentsObj }) => {
-      const shown = (code: unknown) =>
-        options?.find((it: { exportValue: string }) => it.exportValue === code)?.displayValue ??
-        code;
-      return [...[fieldValue].flat().map(shown), contentsObj?.str];
-    });
-    return [words, ...added.filter((it) => it && typeof it === "string")].join("\n");
-  }
-
-  /** Whether it holds other files, as a portfolio does, or an XFA form. Ask once its pages have been read. */
-  async hasMoreThanPages(): Promise<boolean> {
-    const document = await this.document;
-    const { IsXFAPresent } = (await document.getMetadata()).info as { IsXFAPresent?: boolean };
-    return this.hasPinnedFile || !!IsXFAPresent || !!(await document.getAttachments());
-  }
-
-  /** Whether pictures fill much of a page, and no scanner has recognised their words. */
-  async mayBeScan(number: number): Promise<boolean> {
-    const page = await (await this.document).getPage(number);
-    const { fnArray, argsArray } = await page.getOperatorList();
-    // A picture fills a unit square, so its area is the determinant of the matrix in force.
-    const saved: number[] = [];
-    let [area, filled, isRecognised] = [1, 0, false];
-    const scale = (by?: number[]) => (area *= by ? Math.abs(by[0] * by[3] - by[1] * by[2]) : 1);
-    for (const [index, step] of fnArray.entries()) {
-      const given = argsArray[index];
-      if (step === OPS.save || step === OPS.paintFormXObjectBegin) saved.push(area);
-      if (step === OPS.restore || step === OPS.paintFormXObjectEnd) area = saved.pop() ?? area;
-      if (step === OPS.transform) scale(given);
-      if (step === OPS.paintFormXObjectBegin) scale(given[0]);
-      if (step === OPS.setTextRenderingMode) isRecognised ||= given[0] === INVISIBLE_TEXT;
-      if (
-        [OPS.paintImageXObject, OPS.paintImageMaskXObject, OPS.paintInlineImageXObject].includes(
-          step,
-        )
-      )
-        filled += area;
-    }
+    canvas.style.width = `${widthPx}px`;
+    const layer = Object.assign(document.createElement("div"), { className: "page-words layer" });
+    layer.style.setProperty("--total-scale-factor", `${shown.scale * shown.userUnit}`);
+    const textContentSource = page.streamTextContent();
+    const words = new TextLayer({ textContentSource, container: layer, viewport: shown });
+    await Promise.all([page.render({ canvas, viewport }).promise, words.render()]);
+    // A scanned page takes tens of megabytes once it is decoded.
     page.cleanup();
-    const [left, bottom, right, top] = page.view;
-    return !isRecognised && filled >= SCANNED_SHARE * (right - left) * (top - bottom);
+    TextLayer.cleanup();
+    return { number, canvas, layer, pieces: words.textDivs };
   }
 
   /** Stops the worker, even if a hostile file has sent it round in circles. */

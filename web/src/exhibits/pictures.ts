@@ -1,5 +1,6 @@
 // The pictures that documents show. Each is an exhibit, which is fetched when it is first drawn.
 
+import { exhibitAt } from "../format/styles";
 import type { Dossier } from "../peer/dossier";
 import type { PastPicture } from "../peer/types";
 import { attachFile, contentOf, sizeOf, typeOf } from "./files";
@@ -21,6 +22,8 @@ export interface Picture {
 export class Pictures {
   /** Those that are ready, by the id of their exhibit. */
   readonly loaded = new Map<string, Picture>();
+  /** The names of the exhibits as they last were, by their ids, if the document links to any. */
+  names = new Map<string, string>();
   private readonly loading = new Map<string, Promise<Picture>>();
   private isClosed = false;
 
@@ -47,6 +50,13 @@ export class Pictures {
       if (here && missing.has(id) && !this.isClosed) await this.load(id).catch(() => undefined);
   }
 
+  /** Has `names` ready for an export, if any of some links leads to an exhibit. */
+  async loadNames(links: string[]) {
+    if (!links.some(exhibitAt)) return;
+    const { exhibits } = await this.dossier.get("exhibits");
+    this.names = new Map(exhibits.map(({ id, name }) => [id, name]));
+  }
+
   close() {
     this.isClosed = true;
     for (const { address } of this.loaded.values()) URL.revokeObjectURL(address);
@@ -54,7 +64,7 @@ export class Pictures {
 
   private async find(exhibit: string): Promise<{ handle: string; bytes: number } | undefined> {
     if (this.ofVersion) return this.ofVersion.find(({ id }) => id === exhibit);
-    const { exhibits } = await this.dossier.get("exhibits");
+    const { exhibits } = await this.dossier.get("exhibit-tree", { exhibit });
     const listed = exhibits.find(({ id, deleted }) => id === exhibit && !deleted);
     return listed && { handle: listed.id, bytes: listed.bytes };
   }

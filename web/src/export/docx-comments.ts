@@ -2,21 +2,57 @@
 // LibreOffice mixes up the footnotes of a file that has a comment in one.
 
 import type { Text } from "@codemirror/state";
-import type { Thread } from "../peer/types";
+import type { Claim, Person, Thread } from "../peer/types";
 import { toUnits } from "../text/units";
-import { nameOf } from "../words";
+import { nameOf, shorten } from "../words";
 import { type Paragraph, type Run } from "./paragraphs";
 
 const ORPHANED = "[The text that this comment was on has been deleted.]";
+const QUOTED_CHARS = 160;
 
 /** A reply is a comment of its own, on the same words. */
 export interface WordComment {
-  author: string;
+  by: Claim;
   text: string;
+  /** The number of the comment that it replies to. */
+  parent?: number;
+}
+
+/** A comment and its replies, on a stretch of the text. */
+export interface Commented {
+  from: number;
+  to: number;
+  /** What to say first, if those are not the words that it was made on. */
+  caveat?: string;
+  remarks: { by: Claim; text: string }[];
+}
+
+interface Signed {
+  author: Person;
+  claimed_author?: string | null;
+  claimed_at_s?: number | null;
+}
+
+/** A name that a file claimed goes out as it came in. */
+export function claimFor({ author, claimed_author, claimed_at_s }: Signed): Claim {
+  return { name: claimed_author ?? nameOf(author), at_s: claimed_at_s };
+}
+
+export function commented(text: Text, thread: Thread): Commented {
+  const { at, quote, former_quote, unquoted } = thread;
+  const from = toUnits(text, at);
+  const remarks = thread.remarks.map((it) => ({ by: claimFor(it), text: it.text }));
+  if (quote && text.sliceString(from, from + quote.length) === quote)
+    return { from, to: toUnits(text, at + [...quote].length + (unquoted ?? 0)), remarks };
+  const orphaned = former_quote
+    ? `[This comment was on words that have since been changed or deleted: “${former_quote}”]`
+    : ORPHANED;
+  const caveat = quote ? `[This comment is on other words: “${quote}”]` : orphaned;
+  return { from, to: from, caveat, remarks };
 }
 
 /** All the paragraphs of a text, with runs that mark where each comment starts and ends. */
-export function withComments(text: Text, paragraphs: Paragraph[], threads: Thread[]) {
+export function withComments(text: Text, paragraphs: Paragraph[], threads: Commented[]) {
   const [marked, comments] = [paragraphs.map((it) => ({ ...it })), [] as WordComment[]];
   const mark = (at: number, comment: Run["comment"]) => {
     const { number, from } = text.lineAt(at);
@@ -36,25 +72,20 @@ export function withComments(text: Text, paragraphs: Paragraph[], threads: Threa
       marked.findIndex((it) => it.style.kind !== "note"),
     ) + 1,
   ).from;
-  for (const { at, quote, former_quote, unquoted, remarks } of threads) {
-    const start = toUnits(text, at);
+  for (const { from: start, to: end, caveat, remarks } of threads) {
     const { style } = paragraphAt(start);
-    const sign = style.kind === "note" ? signs.get(style.label) : undefined;
-    const orphaned = former_quote
-      ? `[This comment was on words that have since been changed or deleted: “${former_quote}”]`
-      : ORPHANED;
+    const isInNote = style.kind === "note";
+    const sign = isInNote ? signs.get(style.label) : undefined;
     // A footnote to which nothing refers is not exported, and would take its comments with it.
-    const from = style.kind === "note" ? (sign ?? firstInBody) : start;
-    const isQuoted =
-      !!quote && style.kind !== "note" && text.sliceString(from, from + quote.length) === quote;
-    const to = isQuoted
-      ? endInBody(toUnits(text, at + [...quote].length + (unquoted ?? 0)))
-      : from + Number(sign !== undefined);
+    const from = isInNote ? (sign ?? firstInBody) : start;
+    const to = isInNote ? from + Number(sign !== undefined) : endInBody(end);
     const where = sign === undefined ? "other words" : "words in this footnote";
-    const caveat = isQuoted ? [] : [quote ? `[This comment is on ${where}: “${quote}”]` : orphaned];
-    for (const { author, text } of remarks) {
-      const number =
-        comments.push({ author: nameOf(author), text: [...caveat, text].join("\n") }) - 1;
+    const quote = shorten(text.sliceString(start, end), QUOTED_CHARS);
+    const opening = caveat ?? (isInNote ? `[This comment is on ${where}: “${quote}”]` : []);
+    const first = comments.length;
+    for (const { by, text } of remarks) {
+      const [number, said] = [comments.length, [opening, text].flat().join("\n")];
+      comments.push({ by, text: said, parent: number > first ? first : undefined });
       mark(from, { number, isEnd: false });
       mark(to, { number, isEnd: true });
     }

@@ -5,6 +5,8 @@ import { DEEPEST } from "../format/styles";
 
 export const TABLE_TWIPS = 9000;
 export const INDENT_TWIPS = 500;
+/** By this an import knows a header that was written here. */
+export const HEADER_STYLE = "PageHeader";
 const HEADING_HALF_POINTS = [40, 32, 28, 24, 24, 24];
 /** The same as on screen: 1., then (a), then (i). */
 const NUMBER_FORMATS = ["decimal", "lowerLetter", "lowerRoman"];
@@ -34,6 +36,12 @@ export function stylesPart(): string {
       `<w:pPr><w:ind w:left="${INDENT_TWIPS}" w:right="${INDENT_TWIPS}"/></w:pPr>`,
     ),
     style("paragraph", "Caption", "caption", '<w:pPr><w:jc w:val="center"/></w:pPr>'),
+    style(
+      "paragraph",
+      HEADER_STYLE,
+      HEADER_STYLE,
+      '<w:pPr><w:jc w:val="center"/></w:pPr><w:rPr><w:sz w:val="18"/></w:rPr>',
+    ),
     style("paragraph", "FootnoteText", "footnote text", '<w:rPr><w:sz w:val="18"/></w:rPr>'),
     style(
       "character",
@@ -60,15 +68,24 @@ function style(type: string, id: string, name: string, properties: string): stri
   return `<w:style w:type="${type}" w:styleId="${id}"><w:name w:val="${name}"/>${properties}</w:style>`;
 }
 
+export interface WordList {
+  /** The numbers of its first item, at each level as far as that item's. */
+  starts: number[];
+  /** The last level that reads like 4.2. */
+  dotted: number;
+}
+
 /** List 1 has bullets. Each of `lists` follows, with a definition of its own so that none shares a count. */
-export function numberingPart(lists: { depth: number; start: number }[]): string {
+export function numberingPart(lists: WordList[]): string {
   const bullets = levels((depth) => [1, "bullet", bulletAt(depth)]);
-  const numbered = lists.map((list) =>
-    levels((depth) => [
-      depth === list.depth ? list.start : 1,
-      depth === list.depth && !isSpelt(list.start) ? "decimal" : NUMBER_FORMATS[depth % 3],
-      depth % 3 ? `(%${depth + 1})` : `%${depth + 1}.`,
-    ]),
+  const numbered = lists.map(({ starts, dotted }) =>
+    levels((depth) => {
+      const [start, rank] = [starts[depth] ?? 1, (depth - dotted) % 3];
+      const all = Array.from({ length: depth + 1 }, (_, level) => `%${level + 1}`);
+      if (depth <= dotted) return [start, "decimal", depth ? all.join(".") : "%1."];
+      const format = isSpelt(start) ? NUMBER_FORMATS[rank] : "decimal";
+      return [start, format, rank ? `(${all[depth]})` : `${all[depth]}.`];
+    }),
   );
   const all = [bullets, ...numbered];
   return [

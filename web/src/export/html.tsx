@@ -1,7 +1,8 @@
 // Paragraphs as elements, for the printer and for the clipboard.
 
 import { type ComponentChild, h, render } from "preact";
-import { itemLabel } from "../format/numbering";
+import { bulletAt, itemLabel, labelOf, rankOf } from "../format/numbering";
+import { spellReference } from "../format/references";
 import { type Item, spellStyle, TAGS } from "../format/styles";
 import { withoutMarks } from "../text/direction";
 import { exactly } from "../text/unseen";
@@ -19,10 +20,16 @@ export function toElements(
   draw?: (exhibit: string, width?: number) => ComponentChild,
 ): ComponentChild[] {
   return blocksOf(paragraphs).map((block, index, blocks) => {
-    const [{ style, number, runs }] = block;
-    if ("depth" in style) return lists(block, 0);
+    const [{ style, number, runs, anchors }] = block;
+    if ("depth" in style) return block.some(isBeyondLists) ? block.map(labelled) : lists(block, 0);
     if (style.kind === "row") return table(block);
     const content = runs.map(styled);
+    if (style.kind === "break" || style.kind === "header")
+      return (
+        <p {...directed(runs)} class={`page-${style.kind}`} data-style={style.kind}>
+          {content}
+        </p>
+      );
     if (style.kind === "heading") return h(`h${style.level}`, directed(runs), content);
     if (style.kind === "quote") return <blockquote {...directed(runs)}>{content}</blockquote>;
     if (style.kind === "picture")
@@ -47,7 +54,12 @@ export function toElements(
       "data-label": goesOn ? undefined : number,
     };
     return (
-      <p {...directed(runs)} class={note ? "footnote" : undefined} {...note}>
+      <p
+        {...directed(runs)}
+        class={note ? "footnote" : undefined}
+        data-anchor={anchors?.[0]}
+        {...note}
+      >
         {content}
       </p>
     );
@@ -85,6 +97,27 @@ function table(rows: Paragraph[]) {
   );
 }
 
+/** Whether a list would give it another label than it has. */
+function isBeyondLists({ clause }: Paragraph): boolean {
+  return !!clause && (!!clause.isDotted || rankOf(clause) !== clause.depth);
+}
+
+/** An item as a paragraph with its label written out, which is how any other program will show that label. */
+function labelled({ style, clause, anchors, runs }: Paragraph) {
+  const { depth } = style as Item;
+  const own = style.kind === "number" ? { ...style, start: clause!.number } : style;
+  const hanging = {
+    marginInlineStart: `${(depth + 1) * INDENT_EMS}em`,
+    textIndent: `-${INDENT_EMS}em`,
+  };
+  return (
+    <p {...directed(runs)} data-style={spellStyle(own)} data-anchor={anchors?.[0]} style={hanging}>
+      <span data-drawn="">{`${clause ? labelOf(clause) : bulletAt(depth)} `}</span>
+      {runs.map(styled)}
+    </p>
+  );
+}
+
 /** The lists that some items make, none of which is shallower than `depth`. */
 function lists(items: Paragraph[], depth: number): ComponentChild[] {
   const groups: { kind?: Item["kind"]; entries: { item?: Paragraph; below: Paragraph[] }[] }[] = [];
@@ -106,6 +139,7 @@ function lists(items: Paragraph[], depth: number): ComponentChild[] {
       <li
         {...directed(item!.runs)}
         value={item!.number}
+        data-anchor={item!.anchors?.[0]}
         data-long-label={isLong(item!) || undefined}
       >
         {item!.runs.map(styled)}
@@ -127,11 +161,15 @@ function directed(runs: Run[]) {
   return { dir: direction ?? "auto", "data-direction": direction } as const;
 }
 
-function styled({ text, emphases, link, note }: Run): ComponentChild {
+function styled({ text, emphases, link, note, reference }: Run): ComponentChild {
   if (note) return <sup data-note={note.label}>{note.number}</sup>;
   const content = emphases.reduce<ComponentChild>(
     (inner, it) => h(TAGS[it], null, inner),
-    withoutMarks(text),
+    reference ? (
+      <span data-reference={spellReference(reference)}>{reference.reading}</span>
+    ) : (
+      withoutMarks(text)
+    ),
   );
   return link ? <a href={link}>{content}</a> : content;
 }

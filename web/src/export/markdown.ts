@@ -77,7 +77,8 @@ function inline(runs: Run[]): string {
   const parts = runs.map((run, index) => {
     if (run.note) return `[^${run.note.number}]`;
     const isAlone = [runs[index - 1], runs[index + 1]].every((it) => !it?.emphases.length);
-    const characters = [...run.text];
+    const words = run.reference?.reading ?? run.text;
+    const characters = [...words];
     // Delimiters work only where they hug a word and touch no others. Tags work anywhere.
     const isHugged =
       isAlone && [characters[0], characters.at(-1)!].every((it) => WORD_CHAR.test(it));
@@ -89,7 +90,7 @@ function inline(runs: Run[]): string {
       areDelimited
         ? DELIMITERS[emphasis] + inner + DELIMITERS[emphasis]
         : `<${TAGS[emphasis]}>${inner}</${TAGS[emphasis]}>`;
-    const text = run.emphases.reduce(wrap, escape(visible(run.text)));
+    const text = run.emphases.reduce(wrap, escape(visible(words)));
     return run.link ? `[${text}](<${run.link.replace(/[\\<>&|]/g, "\\$&")}>)` : text;
   });
   return parts

@@ -1,14 +1,17 @@
 // What each kind of export cannot carry, with its places.
 
+import { rankOf } from "../format/numbering";
+import { BROKEN } from "../format/references";
 import { exhibitAt } from "../format/styles";
 import { type Loss, PLACE_CHARS } from "../import/losses";
+import type { Names } from "./citations";
 import { directionOf, isStrayNote, type Paragraph, type Run } from "./paragraphs";
 
 const WORDS_HIGHEST_NUMBER = 32_767;
 
 export type Medium = "word" | "markdown" | "plain" | "paper";
 
-export function omissionsOf(paragraphs: Paragraph[], medium: Medium): Loss[] {
+export function omissionsOf(paragraphs: Paragraph[], medium: Medium, cited?: Names): Loss[] {
   const losses: Loss[] = [];
   let latest = "";
   const omit = (what: string | undefined) =>
@@ -18,7 +21,10 @@ export function omissionsOf(paragraphs: Paragraph[], medium: Medium): Loss[] {
     if (/plain|markdown/.test(medium) && directionOf(paragraph.runs))
       omit("the direction of a paragraph");
     for (const [index, run] of paragraph.runs.entries()) {
-      if (run.link !== paragraph.runs[index - 1]?.link) omit(lostOfLink(run, medium));
+      if (run.link !== paragraph.runs[index - 1]?.link) omit(lostOfLink(run, medium, cited));
+      if (run.reference?.reading === BROKEN)
+        omit("the number in a reference, whose clause has gone");
+      else if (run.reference && medium === "plain") omit("the number in a reference to a clause");
       if (run.note && medium === "plain") omit("the number of a footnote");
       else if (run.note && paragraph.style.kind === "note" && medium !== "paper")
         omit("the tie between a footnote and another that it refers to");
@@ -45,14 +51,19 @@ function lostOfParagraph(paragraph: Paragraph, medium: Medium): string | undefin
       : `the footnote ${note}, to which nothing refers`;
   }
   if (style.kind === "picture" && /plain|markdown/.test(medium)) return "a picture";
+  if (style.kind === "break" && /plain|markdown/.test(medium)) return "the end of a page";
   if (style.kind !== "number") return;
   if (medium === "plain") return "the number of an item";
   if (medium === "word" && paragraph.number! > WORDS_HIGHEST_NUMBER)
     return "the number of an item, which is higher than Word can count";
-  if (medium === "markdown" && style.depth % 3) return "the (a) and (i) of inner lists";
+  if (medium === "markdown" && style.isDotted)
+    return "the outer numbers of a clause, as the 4 of 4.2";
+  if (medium === "markdown" && rankOf(paragraph.clause!) % 3)
+    return "the (a) and (i) of inner lists";
 }
 
-function lostOfLink({ link }: Run, medium: Medium): string | undefined {
+function lostOfLink({ link }: Run, medium: Medium, cited?: Names): string | undefined {
+  if (cited?.has(exhibitAt(link ?? "") ?? "")) return;
   if (link && exhibitAt(link) && medium !== "markdown") return "a link to an exhibit";
   return link && medium === "plain" ? "the address of a link" : undefined;
 }

@@ -2,17 +2,26 @@
 
 import type { Text } from "@codemirror/state";
 import { EMPHASES, type Emphasis, type Formatting, type Span } from "../format/formatting";
-import { numberingOf } from "../format/numbering";
+import { type Clause, numberingOf } from "../format/numbering";
+import {
+  anchoredLines,
+  citation,
+  namesByLine,
+  type Reference,
+  REFERENCE_SIGN,
+  referenceAt,
+} from "../format/references";
 import {
   exhibitAt,
   isItem,
   MOST_CELLS,
   NOTE_SIGN,
   PLAIN,
-  parseStyle,
   safeAddress,
   type Style,
+  styleAt,
 } from "../format/styles";
+import type { Claim } from "../peer/types";
 import { type Direction, isDirection, withoutMarks } from "../text/direction";
 import { withSigns } from "../text/unseen";
 
@@ -23,10 +32,21 @@ export interface Run {
   link?: string;
   /** The footnote that it refers to, if it is the sign of one. */
   note?: Note;
+  /** The clause that it refers to, if it is the sign of that, and how it reads. */
+  reference?: Reference & { reading: string };
   /** The direction that it gives its line or its cell. */
   direction?: Direction;
   /** A run with no text may mark where the words of a comment, given by its number, start or end. */
   comment?: { number: number; isEnd: boolean };
+  revision?: Revision;
+}
+
+/** A tracked change. */
+export interface Revision {
+  kind: "ins" | "del" | "format";
+  by: Claim;
+  /** The emphases that words had before their formatting was changed. */
+  former?: Emphasis[];
 }
 
 export interface Note {
@@ -38,7 +58,16 @@ export interface Paragraph {
   style: Style;
   /** The number of an item, or of the footnote that it is the text of, if that is referred to. */
   number?: number;
+  clause?: Clause;
+  /** Those by which references lead to it. */
+  anchors?: string[];
   runs: Run[];
+  /** The tracked change that adds or deletes the newline before it. */
+  head?: Revision;
+  /** The style that it had before a tracked change. */
+  former?: { style: Style; by: Claim };
+  /** Whether it began a list before the tracked changes. */
+  wasFirst?: boolean;
 }
 
 /** The paragraphs of a range. One that is only partly in it is plain, if it is the only one. */
@@ -48,17 +77,20 @@ export function paragraphsOf(
   from = 0,
   to = text.length,
 ): Paragraph[] {
-  const { items, notes } = numberingOf(text, formatting);
+  const { items, clauses, notes } = numberingOf(text, formatting);
+  const anchored = anchoredLines(text, formatting);
+  const anchors = namesByLine(anchored);
+  const read = (it: Reference) => citation(clauses.get(anchored.get(it.anchor)!), it.isShort);
   const [first, last] = [text.lineAt(from), text.lineAt(to)];
   const isFragment = first.number === last.number && to - from < first.length;
   const paragraphs: Paragraph[] = [];
   for (let index = first.number; index <= last.number; index++) {
     const line = text.line(index);
-    let style = isFragment ? PLAIN : parseStyle(formatting.at("paragraph", line.from));
+    let style = isFragment ? PLAIN : styleAt(formatting, line.from);
     if (style.kind === "row" && line.text.split("\t").length > MOST_CELLS) style = PLAIN;
     // A carriage return before a line feed is part of the line's ending.
     const end = Math.min(to, line.to - Number(line.text.endsWith("\r")));
-    const runs = runsOf(text, formatting, Math.max(from, line.from), end, notes);
+    const runs = runsOf(text, formatting, Math.max(from, line.from), end, notes, read);
     if (isFragment) for (const run of runs) delete run.direction;
     // The cells before the range stand empty, or those in it would move to other columns.
     const passed =
@@ -67,7 +99,8 @@ export function paragraphsOf(
         : "";
     if (passed) runs.unshift({ text: passed, emphases: [] });
     const number = style.kind === "note" ? notes.get(style.label) : items.get(index);
-    paragraphs.push({ style, number, runs });
+    const clause = isFragment ? undefined : clauses.get(index);
+    paragraphs.push({ style, number, clause, anchors: anchors.get(index), runs });
   }
   return paragraphs;
 }
@@ -78,6 +111,7 @@ function runsOf(
   from: number,
   to: number,
   notes: Map<string, number>,
+  read: (reference: Reference) => string,
 ): Run[] {
   const spans = formatting.spans(from + 1, to + 1, [...EMPHASES, "link", "note", "direction"]);
   const starting = new Map<number, Span[]>();
@@ -97,6 +131,16 @@ function runsOf(
           ? values.link
           : safeAddress(values.link),
     };
+    const referred = referenceAt(values.link ?? "");
+    if (referred && own.includes(REFERENCE_SIGN)) {
+      const reference = { ...referred, reading: read(referred) };
+      const parts = own.split(new RegExp(`(${REFERENCE_SIGN})`)).filter((part) => part);
+      return parts.map((text): Run => ({
+        ...styled,
+        text,
+        ...(text === REFERENCE_SIGN && { reference }),
+      }));
+    }
     if (!values.note) return [{ ...styled, text: own }];
     const note = { label: values.note, number: notes.get(values.note)! };
     const parts = own.split(new RegExp(`(${NOTE_SIGN})`)).filter((part) => part);

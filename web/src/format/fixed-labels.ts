@@ -1,9 +1,10 @@
-// Labels such as 4.2 are text, so they do not count on when clauses are moved, added or deleted.
+// A label such as 4.2 that is typed, or is under a heading's, is text. It does not count on when clauses move.
 
+import { type Clause, pathOf } from "./numbering";
 import type { Style } from "./styles";
 
-/** The start of a paragraph, with its number if it is an item. */
-export type Opening = { style: Style; number?: number; text: string };
+/** The start of a paragraph, with its clause if it is a numbered item. */
+export type Opening = { style: Style; clause?: Clause; text: string };
 
 export const OPENING_CHARS = 40;
 const LABEL = /^(\d{1,3}(?:\.\d{1,3})+)\.?\s|^(\d{1,3})\.\s/;
@@ -13,8 +14,8 @@ const LISTED = 5;
 export function strayLabels(paragraphs: Iterable<Opening>): string[] {
   const stray: string[] = [];
   let last: number[] = [];
-  for (const { style, number, text } of paragraphs) {
-    if (style.kind === "number" && !style.depth) last = [number ?? 1];
+  for (const { style, clause, text } of paragraphs) {
+    if (clause && (clause.isDotted || !clause.depth)) last = pathOf(clause);
     const [, several, single] = LABEL.exec(text) ?? [];
     const isLabelled =
       style.kind === "heading" ||
@@ -41,6 +42,6 @@ export function describeStrayLabels(stray: string[]): string[] {
   if (!stray.length) return [];
   const more = stray.length > LISTED ? `, and ${stray.length - LISTED} more` : "";
   return [
-    `Some clause numbers are out of order: ${stray.slice(0, LISTED).join(", ")}${more}. Numbers such as 4.2 are text and do not renumber themselves, so correct them and any references to them.`,
+    `Some clause numbers are out of order: ${stray.slice(0, LISTED).join(", ")}${more}. These numbers are text and do not renumber themselves, so correct them and any references to them.`,
   ];
 }

@@ -9,7 +9,14 @@ import { type Direction, isDirection } from "../text/direction";
 import { type Run, Runs, type Stretch } from "./runs";
 
 export const EMPHASES = ["bold", "italic", "underline", "strike", "code"] as const;
-export const ATTRIBUTES = ["paragraph", ...EMPHASES, "link", "note", "direction"] as const;
+export const ATTRIBUTES = [
+  "paragraph",
+  ...EMPHASES,
+  "link",
+  "note",
+  "direction",
+  "anchor",
+] as const;
 export type Emphasis = (typeof EMPHASES)[number];
 /** The value that turns an emphasis on. */
 export const ON = "1";
@@ -101,7 +108,7 @@ export class Formatting {
   private inherited(attribute: Attribute, position: number): string {
     if (attribute === "paragraph" || attribute === "note") return "";
     const before = this.at(attribute, position);
-    const grows = attribute !== "link" && attribute !== "direction";
+    const grows = EMPHASES.some((it) => it === attribute);
     return grows || before === this.at(attribute, position + 1) ? before : "";
   }
 }

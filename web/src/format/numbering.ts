@@ -12,7 +12,18 @@ const ROMAN = Object.entries({ c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5
 /** Beyond this, letters and Roman numerals give way to digits. */
 const MOST_SPELT = 390;
 
+/** A numbered item, as far as its label goes. */
+export interface Clause {
+  depth: number;
+  number: number;
+  isDotted?: boolean;
+  /** The nearest that it is under. */
+  outer?: Clause;
+}
+
 export interface Numbering {
+  /** Each numbered item, by the number of its line. */
+  clauses: Map<number, Clause>;
   /** The number of each numbered item, by the number of its line. */
   items: Map<number, number>;
   /** The number of each footnote that is referred to, by its label. */
@@ -22,6 +33,7 @@ export interface Numbering {
 /** Counts the items of a document, given its paragraphs in order. */
 export class Counter {
   private counts: (number | undefined)[] = [];
+  private readonly latest: Clause[] = [];
   /** The least indent of the paragraphs, other than items, since the last numbered one. */
   gap = Infinity;
   /** The least depth of the items since the last numbered one, and of that. */
@@ -29,14 +41,24 @@ export class Counter {
 
   /** Takes in the next paragraph, and gives its number if it has one. */
   count(style: Style): number | undefined {
+    if (style.kind === "break") return;
     if (!isItem(style)) return void (this.gap = Math.min(this.gap, indentOf(style)));
-    const number = style.kind === "number" ? this.peek(style.depth, style.start) : undefined;
+    const clause = style.kind === "number" ? this.clauseFor(style) : undefined;
+    const number = clause?.number;
     this.counts.length = style.depth + 1;
     this.shallowest = Math.min(style.depth, style.kind === "number" ? Infinity : this.shallowest);
     if (style.kind !== "number") return;
+    this.latest[style.depth] = clause!;
     if (style.start === undefined) this.counts = this.counts.slice(0, this.gap);
     [this.counts[style.depth], this.gap] = [number, Infinity];
     return number;
+  }
+
+  /** What an item would be if it came next. */
+  clauseFor({ depth, start, isDotted }: Numbered): Clause {
+    const reach = start === undefined ? Math.min(depth, this.gap) : depth;
+    const level = this.counts.findLastIndex((it, nth) => nth < reach && it !== undefined);
+    return { depth, number: this.peek(depth, start), isDotted, outer: this.latest[level] };
   }
 
   /** The number that an item would have if it came next. */
@@ -76,15 +98,18 @@ export function* countedItems(
 }
 
 export function numberingOf(text: Text, formatting: Formatting): Numbering {
-  const items = new Map<number, number>();
-  for (const [line, { depth, start }, counter] of countedItems(text, formatting))
-    items.set(line, counter.peek(depth, start));
+  const [items, clauses] = [new Map<number, number>(), new Map<number, Clause>()];
+  for (const [line, style, counter] of countedItems(text, formatting)) {
+    const clause = counter.clauseFor(style);
+    items.set(line, clause.number);
+    clauses.set(line, clause);
+  }
 
   const notes = new Map<string, number>();
   for (const { from, to, value } of formatting.runs.note.between(1, text.length + 1))
     if (value && !notes.has(value) && text.sliceString(from - 1, to - 1).includes(NOTE_SIGN))
       notes.set(value, notes.size + 1);
-  return { items, notes };
+  return { items, clauses, notes };
 }
 
 /** The number and the style of each line that has one. */
@@ -108,6 +133,23 @@ export function styledLines(text: Text, formatting: Formatting): [line: number, 
 
 export function bulletAt(depth: number): string {
   return BULLETS[depth % BULLETS.length];
+}
+
+/** How far an item is beneath the top of its list, or beneath the last dotted clause. That decides its numerals. */
+export function rankOf({ depth, outer }: Clause): number {
+  while (outer && !outer.isDotted) outer = outer.outer;
+  return depth - (outer?.depth ?? 0);
+}
+
+/** Its number at each level. As in Word, one that is skipped counts as 1. */
+export function pathOf(clause: Clause): number[] {
+  const path = Array<number>(clause.depth + 1).fill(1);
+  for (let it: Clause | undefined = clause; it; it = it.outer) path[it.depth] = it.number;
+  return path;
+}
+
+export function labelOf(clause: Clause): string {
+  return clause.isDotted ? pathOf(clause).join(".") : itemLabel(rankOf(clause), clause.number);
 }
 
 /** As lawyers number them: 1., then (a), then (i). */

@@ -1,13 +1,17 @@
 // What the values of attributes mean. Anyone can sign any value, and an unknown one means nothing.
 
+import type { Formatting } from "./formatting";
+
 export type Style =
   /** With an indent of `n`, it is set in as far as the words of an item at depth `n - 1`. */
   | { kind: "plain"; indent?: number }
   | { kind: "quote" | "row" }
+  /** A page ends after a break. A header is at the top of every page, if it is the document's first line. */
+  | { kind: "break" | "header" }
   | { kind: "heading"; level: number }
   | { kind: "bullet"; depth: number }
-  /** An item follows the one above it, unless it says where to start or to carry on after a gap. */
-  | { kind: "number"; depth: number; start?: number | "+" }
+  /** An item follows the one above it, unless it says where to start or to carry on after a gap. A dotted one reads 4.2. */
+  | { kind: "number"; depth: number; start?: number | "+"; isDotted?: boolean }
   | { kind: "note"; label: string }
   /** The paragraph's text is the caption. Without a width, in pixels of CSS, the picture has its own. */
   | { kind: "picture"; exhibit: string; width?: number };
@@ -25,18 +29,31 @@ export const WIDEST_PICTURE = 9999;
 const LONGEST_VALUE = 2048;
 
 export function parseStyle(value: string): Style {
-  if (value === "quote" || value === "row") return { kind: value };
-  const [, kind, number, start] =
-    /^(heading|bullet|number|indent) (\d)(?: (\+|\d{1,9}))?$/.exec(value) ?? [];
+  if (value === "quote" || value === "row" || value === "break" || value === "header")
+    return { kind: value };
+  const [, kind, number, dot, start] =
+    /^(heading|bullet|number|indent) (\d)((?<=^number [1-9])\.)?(?: (\+|\d{1,9}))?$/.exec(value) ??
+    [];
   const depth = Number(number);
   if (kind === "heading" && depth >= 1 && depth <= 6) return { kind, level: depth };
   if (kind === "indent") return indented(depth);
   if (kind === "bullet" && depth <= DEEPEST) return { kind, depth };
   if (kind === "number" && depth <= DEEPEST)
-    return { kind, depth, start: start === "+" ? start : start ? Number(start) : undefined };
+    return {
+      kind,
+      depth,
+      start: start === "+" ? start : start ? Number(start) : undefined,
+      ...(dot && { isDotted: true }),
+    };
   const [, exhibit, width] = /^picture ([0-9a-f]{1,128})(?: ([1-9]\d{0,3}))?$/.exec(value) ?? [];
   if (exhibit) return { kind: "picture", exhibit, ...(width && { width: Number(width) }) };
   return value.startsWith("note ") ? { kind: "note", label: value.slice(5) } : PLAIN;
+}
+
+/** The style of the line that starts at a position. */
+export function styleAt(formatting: Formatting, start: number): Style {
+  const value = formatting.at("paragraph", start);
+  return start && value === "header" ? PLAIN : parseStyle(value);
 }
 
 export function spellStyle(style: Style): string {
@@ -48,7 +65,7 @@ export function spellStyle(style: Style): string {
     case "bullet":
       return `bullet ${style.depth}`;
     case "number":
-      return `number ${style.depth} ${style.start ?? ""}`.trimEnd();
+      return `number ${style.depth}${style.isDotted ? "." : ""} ${style.start ?? ""}`.trimEnd();
     case "note":
       return `note ${style.label}`;
     case "picture":
@@ -77,8 +94,8 @@ export function isInList(style: Style): boolean {
 
 /** The style of a paragraph that is begun in one with this style. */
 export function nextStyle(style: Style): Style {
-  if (style.kind === "heading" || style.kind === "picture") return PLAIN;
-  return style.kind === "number" ? { kind: "number", depth: style.depth } : style;
+  if (/heading|picture|break|header/.test(style.kind)) return PLAIN;
+  return style.kind === "number" ? { ...style, start: undefined } : style;
 }
 
 /** The address in full, if it is one that is safe to follow. */
@@ -88,9 +105,21 @@ export function safeAddress(address: string): string | undefined {
   return isSafe && url.href.length <= LONGEST_VALUE ? url.href : undefined;
 }
 
+const EXHIBIT = /^exhibit:([0-9a-f]{1,128})(?:#page=([1-9]\d{0,6}))?$/;
+
 /** The id of the exhibit that a link leads to, if it leads to one. */
 export function exhibitAt(address: string): string | undefined {
-  return /^exhibit:([0-9a-f]{1,128})$/.exec(address)?.[1];
+  return EXHIBIT.exec(address)?.[1];
+}
+
+/** The page of that exhibit, if the link names one. */
+export function pageAt(address: string): number | undefined {
+  return Number(EXHIBIT.exec(address)?.[2]) || undefined;
+}
+
+/** Where such a link leads, for a reader who is not told the exhibit's name. */
+export function describeExhibit(address: string): string {
+  return pageAt(address) ? `page ${pageAt(address)} of an exhibit` : "an exhibit";
 }
 
 /** A label for a footnote, which no colleague will also choose. */

@@ -2,8 +2,16 @@
 // sees to it that an item keeps its number and a cell its column, and that no two words are joined.
 
 import type { RichText, Span } from "../format/formatting";
-import { bulletAt, Counter, numberLabelled } from "../format/numbering";
-import { DEEPEST, indented, MOST_CELLS, PLAIN, spellStyle, type Style } from "../format/styles";
+import { bulletAt, Counter, labelOf, numberLabelled, rankOf } from "../format/numbering";
+import {
+  DEEPEST,
+  indented,
+  type Item,
+  MOST_CELLS,
+  PLAIN,
+  spellStyle,
+  type Style,
+} from "../format/styles";
 import type { Attribute } from "../peer/types";
 import { LEFTWARD, RIGHTWARD, runsLeftward } from "../text/direction";
 import { type Loss, PLACE_CHARS } from "./losses";
@@ -28,6 +36,8 @@ export interface Label {
   text?: string;
   /** Whether it is counted apart from the items around it, as in a text box. */
   isApart?: boolean;
+  /** The item, if it was copied from this editor. */
+  own?: Item;
 }
 
 interface Paragraph {
@@ -45,6 +55,9 @@ export class Builder {
   private firstFixed?: string;
   private readonly paragraphs: Paragraph[] = [];
   private readonly losses: Loss[] = [];
+  private readonly counter = new Counter();
+  /** The first level whose latest label is text. No dotted label beneath that can count on. */
+  private fixedLevel = Infinity;
   private latestText = "";
   /** The style of the paragraph that the next text will begin, unless that text carries one on. */
   private due?: Style = PLAIN;
@@ -156,14 +169,17 @@ export class Builder {
 
   /**
    * Begins the paragraph that is due, if one is, whether or not any text comes. Others may cite an
-   * item by its number, so a label that no list here could have, such as 4.2, is kept as text.
+   * item by its number, so a label that no list here could have, such as Article IV, is kept as text.
    */
   beginParagraph() {
     const { due, label } = this;
     if (!due) return;
-    const item = label && (due.kind === "plain" || due.kind === "quote") && itemFor(label);
+    const item = label && (due.kind === "plain" || due.kind === "quote") && this.itemFor(label);
     const style = item || (label && due.kind === "plain" ? indented(label.depth) : due);
     this.paragraphs.push({ style, runs: [], column: 0 });
+    this.counter.count(style);
+    if (label?.text && label.depth <= this.fixedLevel)
+      this.fixedLevel = item ? Infinity : label.depth;
     this.offset = 0;
     [this.due, this.label, this.space, this.isAtStart] = [undefined, undefined, undefined, true];
     this.latestText += this.latestText.endsWith(" ") ? "" : " ";
@@ -171,6 +187,25 @@ export class Builder {
     if (!label || item) return;
     if (/[\p{L}\p{N}]/u.test(label.text ?? "")) this.firstFixed ??= this.place;
     this.write(`${label.text ?? bulletAt(label.depth)} `, {});
+  }
+
+  /** Ends the page, after which the text goes on in the style `next`. */
+  breakPage(next: Style) {
+    const last = this.paragraphs.at(-1);
+    if (this.isConfined) return this.breakParagraph(next);
+    if (!this.due && last!.style === PLAIN) last!.style = { kind: "break" };
+    else this.paragraphs.push({ style: { kind: "break" }, runs: [], column: 0 });
+    this.due = next;
+    this.changes++;
+  }
+
+  /** Has the next text begin a page, if it would not anyway. */
+  beginPage(next: Style) {
+    if (
+      this.paragraphs.some(({ style }) => style.kind !== "header") &&
+      this.paragraphs.at(-1)!.style.kind !== "break"
+    )
+      this.breakPage(next);
   }
 
   /** Keeps a table apart from one just before it, whose headings are not its own. */
@@ -246,6 +281,24 @@ export class Builder {
     return { ...assemble(this.paragraphs), losses: this.losses };
   }
 
+  private itemFor({ depth: wanted, text, isApart, own }: Label): Style | undefined {
+    const depth = Math.min(DEEPEST, wanted);
+    if (own) return own.kind === "number" ? { ...own, start: Number(own.start) || 1 } : own;
+    if (text === undefined) return { kind: "bullet", depth };
+    if (isApart) return;
+    const dotted = {
+      kind: "number",
+      depth,
+      start: Number(/\.(\d{1,9})$/.exec(text)?.[1]),
+      isDotted: true,
+    } as const;
+    const clause = this.counter.clauseFor(dotted);
+    const hasOuter = clause.outer?.depth === depth - 1 && this.fixedLevel >= depth;
+    if (dotted.start && hasOuter && labelOf(clause) === text) return { ...dotted };
+    const start = numberLabelled(rankOf(clause), text);
+    return start === undefined ? undefined : { kind: "number", depth, start };
+  }
+
   /** Reports that some text has lost its own line of a cell, if a reader could be misled by that. */
   private joinLines(text: string) {
     this.tallCells.add(this.paragraphs.at(-1)!.column);
@@ -274,13 +327,6 @@ export class Builder {
     this.latestText = (this.latestText + text).slice(-PLACE_CHARS);
     this.changes++;
   }
-}
-
-function itemFor({ depth: wanted, text, isApart }: Label): Style | undefined {
-  const depth = Math.min(DEEPEST, wanted);
-  if (text === undefined) return { kind: "bullet", depth };
-  const start = isApart ? undefined : numberLabelled(depth, text);
-  return start === undefined ? undefined : { kind: "number", depth, start };
 }
 
 /** Gives every row of a table as many cells as the longest has. */

@@ -1,7 +1,8 @@
 // Walks the body and the notes of a Word file, and writes what Word shows with its tracked changes all
 // rejected, or all accepted. An element that is not known here is reported, and whatever words are in it are kept.
 
-import { quoted } from "../exhibits/quoting";
+import { quoted } from "./quoting";
+import { HEADER_STYLE } from "../export/docx-styles";
 import { indented, MOST_CELLS, NOTE_SIGN, newNoteLabel, PLAIN, type Style } from "../format/styles";
 import { Builder } from "./builder";
 import { Bindings } from "./docx-bindings";
@@ -11,6 +12,7 @@ import { framingOf } from "./docx-framing";
 import { Nesting } from "./docx-nesting";
 import { Labeller, type Marker } from "./docx-numbering";
 import type { Part } from "./docx-package";
+import type { References } from "./docx-references";
 import type { Position } from "./docx-regions";
 import { Review, SHOWN, UNSHOWN } from "./docx-review";
 import { shapesOf } from "./docx-shapes";
@@ -90,7 +92,7 @@ export class BodyReader {
   /** Whether a colour or the like sets some words off, which may be a style's doing. */
   isMarked = false;
   private picturesRead = 0;
-  private readonly fields = new Fields(this.builder);
+  private readonly fields: Fields;
   private readonly bindings: Bindings;
   private readonly styles: Styles;
   private readonly numbering: Element;
@@ -113,18 +115,17 @@ export class BodyReader {
   constructor(
     private readonly main: Part,
     acceptsChanges: boolean,
+    /** The label of each note, which every reading of the file shares. */
+    private readonly labels: Map<string, string>,
+    private readonly references: References,
   ) {
-    this.review = new Review(
-      this.builder,
-      acceptsChanges,
-      (text, run, paragraph) => {
-        const look = this.styles.look(run.child("w:rPr"), { paragraph });
-        return look.isHidden
-          ? ""
-          : quoted(inFont(text, look.font), scriptOf(look), !!look.values.strike);
-      },
-      ({ name, attributes }) => this.written.get(`${name} ${attributes["w:id"]}`)?.[1],
-    );
+    this.fields = new Fields(this.builder, references);
+    this.review = new Review(this.builder, acceptsChanges, (text, run, paragraph) => {
+      const look = this.styles.look(run.child("w:rPr"), { paragraph });
+      return look.isHidden
+        ? ""
+        : quoted(inFont(text, look.font), scriptOf(look), !!look.values.strike);
+    });
     this.bindings = new Bindings(main);
     this.styles = new Styles(this.review.prepare(main.related("styles").root));
     this.nesting = new Nesting(this.styles.marginOf(NOTHING));
@@ -137,6 +138,11 @@ export class BodyReader {
     for (const part of ["footnotes", "endnotes"].map((role) => this.main.related(role)))
       for (const note of this.review.prepare(part.root).children)
         this.written.set(`${note.name}Reference ${note.attributes["w:id"]}`, [part, note]);
+    const header = ownHeader(this.main);
+    if (header) {
+      const setting = { part: header, story: header, paragraph: NOTHING };
+      this.readBlocks(this.review.prepare(header.root), { ...setting, style: { kind: "header" } });
+    }
     this.readBlocks(body, { part: this.main, story: "body", style: PLAIN, paragraph: NOTHING });
     for (const [name, label] of this.notes) {
       const [part, note] = this.written.get(name) ?? [];
@@ -176,10 +182,12 @@ export class BodyReader {
   private read(element: Element, context: Context): void {
     const [{ name, attributes }, { builder, fields }] = [element, this];
     if (SHOWN.includes(name) || UNSHOWN.includes(name))
-      return this.readMarked(element, element, context, () => this.readInside(element, context));
+      return this.readMarked(element, () => this.readInside(element, context));
     if (COMMENT_MARKS.has(name)) return this.review.mark(element);
     if (name === "w:dir" || name === "w:bdo")
       builder.omit("the direction that was set for some words");
+    if (name === "w:bookmarkStart")
+      this.references.bookmarks.set(attributes["w:name"] ?? "", builder.point[0]);
     if (SILENT.has(name)) return;
     if (WRAPPERS.has(name)) return this.readInside(element, context);
     if (CHARACTERS.has(name)) return this.write(CHARACTERS.get(name)!, context);
@@ -193,13 +201,9 @@ export class BodyReader {
           isHeading: context.style.kind === "heading" && !builder.isConfined,
           isLink: !!(context.link ?? fields.link),
         });
+        this.review.beginRun(element);
         const read = () => this.readInside(element, { ...context, look });
-        return this.readMarked(
-          element.child("w:rPr")?.child("w:rPrChange"),
-          element,
-          context,
-          read,
-        );
+        return this.readMarked(element.child("w:rPr")?.child("w:rPrChange"), read);
       }
       case "w:t":
         return this.writeInFont(element.text, context.look?.font, context);
@@ -210,6 +214,8 @@ export class BodyReader {
       case "w:br":
       case "w:cr":
         if (context.look?.isHidden || fields.isInInstruction) return;
+        if (attributes["w:type"] === "page" && context.story === "body")
+          return builder.breakPage(context.style);
         return /page|column/.test(attributes["w:type"] ?? "")
           ? builder.breakParagraph(context.style)
           : builder.breakLine();
@@ -266,7 +272,7 @@ export class BodyReader {
           rows: positionsOf(rowsOf(element)),
         });
       case "w:tr":
-        return this.readMarked(changeIn(element.child("w:trPr")), element, context, () =>
+        return this.readMarked(changeIn(element.child("w:trPr")), () =>
           this.readRow(element, context),
         );
       case "w:tc":
@@ -286,13 +292,8 @@ export class BodyReader {
   }
 
   /** Reads some content, unless `mark` is that of a tracked change which leaves it out. */
-  private readMarked(
-    mark: Element | undefined,
-    content: Element,
-    context: Context,
-    read: () => void,
-  ) {
-    if (mark) this.review.change(mark, content, context.paragraph, read);
+  private readMarked(mark: Element | undefined, read: () => void) {
+    if (mark) this.review.change(mark, read);
     else read();
   }
 
@@ -319,8 +320,9 @@ export class BodyReader {
     const marker = isSectionBreak
       ? undefined
       : this.labellerOf(outer.story).next(paragraph, markLook, builder);
-    const kind =
-      outer.style.kind === "note" ? outer.style : this.styles.kindOf(paragraph, !!marker?.label);
+    const kind = /note|header/.test(outer.style.kind)
+      ? outer.style
+      : this.styles.kindOf(paragraph, !!marker?.label);
     const isInFlow = outer.story === "body" && !outer.table && isShown && (looks.length || marker);
     const indent = isInFlow ? this.indentOf(paragraph, marker) : 0;
     // What is under a numbered heading is no part of an item.
@@ -328,12 +330,13 @@ export class BodyReader {
     const style = kind.kind === "plain" ? indented(indent) : kind;
     const context = { ...setting, style, baseline };
     builder.breakParagraph(style);
+    if (isInFlow && this.styles.beginsPage(paragraph)) builder.beginPage(style);
     if (marker?.label && isShown) {
       const depth = isInFlow ? indent - 1 : marker.depth;
       builder.beginItem({ ...marker.label, depth, isApart: outer.story === "box" });
     }
     const openedAt = builder.progress;
-    this.readMarked(paragraph.child("w:pPr")?.child("w:pPrChange"), paragraph, context, () => {
+    this.readMarked(paragraph.child("w:pPr")?.child("w:pPrChange"), () => {
       for (const element of content) this.read(element, context);
     });
     builder.direct(this.styles.isLeftward(paragraph));
@@ -388,7 +391,7 @@ export class BodyReader {
       const [{ table, rowPosition }, position] = [context, context.cells?.get(cell)];
       const cellStyles =
         table && rowPosition && position && this.styles.ofCell(table, rowPosition, position);
-      this.readMarked(changeIn(properties), cell, context, () =>
+      this.readMarked(changeIn(properties), () =>
         this.readBlocks(cell, { ...context, cell, cellStyles }),
       );
     }
@@ -435,8 +438,10 @@ export class BodyReader {
     if (name === "w:endnoteReference" || attributes["w:customMarkFollows"])
       this.builder.omit("the sign of a note, which is numbered among the footnotes here");
     const key = `${name} ${attributes["w:id"]}`;
-    if (!this.notes.has(key)) this.notes.set(key, newNoteLabel());
+    if (!this.labels.has(key)) this.labels.set(key, newNoteLabel());
+    this.notes.set(key, this.labels.get(key)!);
     this.builder.write(NOTE_SIGN, { note: this.notes.get(key) });
+    this.review.wrote(NOTE_SIGN.length);
   }
 
   private write(source: string, { look, link, baseline, prompt }: Context) {
@@ -457,8 +462,12 @@ export class BodyReader {
     if (look?.isInCapitals && text !== text.toUpperCase())
       this.builder.omit("the showing of some text in capitals");
     if (look?.isMarked && text.trim()) this.isMarked = true;
-    const values = { ...look?.values, link: link ?? this.fields.link };
-    this.builder.write(inScript(text, look && scriptOf(look, baseline), this.builder), values);
+    const reference = this.fields.referenceFor(text);
+    const values = { ...look?.values, link: reference?.link ?? link ?? this.fields.link };
+    const written =
+      reference?.text ?? inScript(text, look && scriptOf(look, baseline), this.builder);
+    this.builder.write(written, values);
+    this.review.wrote(written.length);
   }
 
   private writeInFont(source: string, font: string | undefined, context: Context) {
@@ -466,6 +475,18 @@ export class BodyReader {
     if (text.includes(UNKNOWN_SYMBOL)) this.builder.omit("a symbol");
     this.write(text, context);
   }
+}
+
+/** The file's header, if it is one line that an export wrote. */
+export function ownHeader(main: Part): Part | undefined {
+  const section = main.root.child("w:body")?.child("w:sectPr") ?? NOTHING;
+  const usual = section
+    .all("w:headerReference")
+    .find((it) => it.attributes["w:type"] === "default");
+  const target = main.target(usual?.attributes["r:id"]);
+  const part = target ? main.at(target) : undefined;
+  const [line, ...others] = part?.root.children ?? [];
+  return line?.value("w:pPr", "w:pStyle") === HEADER_STYLE && !others.length ? part : undefined;
 }
 
 /** A dropped capital is moved down to fill several lines, which does not make it a lowered letter. */

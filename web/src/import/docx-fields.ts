@@ -1,7 +1,9 @@
 // Word's fields. Each has an instruction, which is not shown, and usually a stored result, which is.
 
+import { REFERENCE_SIGN, spellReference } from "../format/references";
 import { safeAddress } from "../format/styles";
 import type { Builder } from "./builder";
+import type { References } from "./docx-references";
 import { type Element, NOTHING } from "./docx-xml";
 import { PLACE_CHARS } from "./losses";
 import { inFont, UNKNOWN_SYMBOL } from "./symbols";
@@ -31,6 +33,9 @@ interface Field {
   hasResult: boolean;
   /** Where its result leads. */
   link?: string;
+  /** What it is here, if it gives the number of a clause and can go on doing so. */
+  reference?: References["kept"][number];
+  isRelative?: boolean;
   /** The builder's progress when it began. */
   begunAt: number;
 }
@@ -39,7 +44,10 @@ export class Fields {
   /** Those that have begun and not ended, the innermost last. */
   private readonly open: Field[] = [];
 
-  constructor(private readonly builder: Builder) {}
+  constructor(
+    private readonly builder: Builder,
+    private readonly references: References,
+  ) {}
 
   /** Whether text here is part of an instruction, as the result of an inner field can be. */
   get isInInstruction(): boolean {
@@ -49,6 +57,19 @@ export class Fields {
   /** Where the text here leads, if it is the result of a link. */
   get link(): string | undefined {
     return this.open.findLast(({ link }) => link)?.link;
+  }
+
+  /** If some text is in the result of a reference to a clause, what is written for it: a sign for the first, and then nothing. */
+  referenceFor(text: string): { text: string; link: string } | undefined {
+    const field = this.open.findLast((it) => it.reference);
+    const reference = field?.reference;
+    if (!reference) return;
+    const isFirst = !reference.shown;
+    if (isFirst) this.references.kept.push(reference);
+    reference.shown = (reference.shown + text).slice(0, PLACE_CHARS).toWellFormed();
+    // A relative one is short if it began so.
+    if (isFirst && field!.isRelative) reference.isShort = /^\P{L}?\(\w+\)$/u.test(text);
+    return { text: isFirst ? REFERENCE_SIGN : "", link: spellReference(reference) };
   }
 
   /** Adds to the instruction that is being read, which may be by way of an inner field's result. */
@@ -69,6 +90,13 @@ export class Fields {
     if (this.isInInstruction) return;
     const { name, subject, switches } = parse(field.instruction);
     if (name === "HYPERLINK") field.link = follow(subject, switches.get("\\l"), this.builder);
+    const has = (letters: string) => [...letters].some((it) => switches.has(`\\${it}`));
+    if (name === "REF" && has("nrw") && !has("ptd")) {
+      this.references.wanted.add(subject);
+      const [anchor, after] = [this.references.anchors.get(subject), this.builder.place];
+      field.isRelative = !has("nw");
+      if (anchor) return void (field.reference = { anchor, isShort: has("n"), shown: "", after });
+    }
     const fixing = describeFixing(field.instruction);
     if (fixing) this.builder.omit(fixing);
   }

@@ -19,7 +19,7 @@ export class Part {
 
   private constructor(
     private readonly files: Files,
-    private readonly path: string,
+    readonly path: string,
   ) {
     const read = (path: string) => (files[path] ? parseXml(files[path]) : NOTHING);
     const listed = read(path.replace(/[^/]*$/, "_rels/$&.rels")).children;
@@ -40,6 +40,10 @@ export class Part {
   /** The address or the file's name for which this part has an id. */
   target(id: string | undefined): string | undefined {
     return id && this.relationships.find(({ Id }) => Id === id)?.Target;
+  }
+
+  at(target: string): Part {
+    return new Part(this.files, this.resolve(target));
   }
 
   file(target: string): Uint8Array | undefined {

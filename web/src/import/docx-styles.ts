@@ -105,6 +105,11 @@ export class Styles {
     return layers.flatMap((it) => it.child("w:pPr")?.flag("w:bidi") ?? [])[0] ?? false;
   }
 
+  beginsPage(paragraph: Element): boolean {
+    const layers = [paragraph, ...this.ofParagraph(paragraph)];
+    return layers.flatMap((it) => it.child("w:pPr")?.flag("w:pageBreakBefore") ?? [])[0] ?? false;
+  }
+
   /** The properties with some name that bear on a paragraph, the weightiest first. */
   settingsOf(paragraph: Element, name: string): Element[] {
     const layers = [paragraph, ...this.ofParagraph(paragraph), ...this.paragraphDefaults];

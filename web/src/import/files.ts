@@ -6,7 +6,7 @@ import type { RichText } from "../format/formatting";
 import { spellStyle } from "../format/styles";
 import type { Dossier } from "../peer/dossier";
 import { readText } from "../text/files";
-import type { Annotation } from "./docx-review";
+import type { WordFile } from "./docx";
 import { type Embedded, framed, shownWidth } from "./framing";
 import { describeLosses, type Loss, PLACE_CHARS } from "./losses";
 
@@ -15,11 +15,14 @@ export interface Brought extends RichText {
   cautions: string[];
 }
 
-type Read = Brought & { pictures?: Embedded[]; annotations?: Annotation[] };
+export type Read = Brought & { pictures?: Embedded[]; word?: WordFile };
 
 interface Options {
   readsMarkdown?: boolean;
-  acceptsChanges?: boolean;
+}
+
+export function isMarkedUp({ tracked, annotations }: WordFile): boolean {
+  return tracked.length + annotations.length > 0;
 }
 
 /** Reads all of the files or none. It fails with a message that names a file. */
@@ -54,18 +57,19 @@ async function attachOwn(dossier: Dossier, file: File, read: Read) {
 }
 
 /** The readers are large, and are loaded when they are first needed. */
-async function readDocument(file: File, { readsMarkdown, acceptsChanges }: Options): Promise<Read> {
+async function readDocument(file: File, { readsMarkdown }: Options): Promise<Read> {
   const about = (caution: string) => `“${file.name}”: ${caution}`;
   if (/\.docx$/i.test(file.name)) {
     const [{ fromDocx }, bytes] = await Promise.all([import("./docx"), file.arrayBuffer()]);
-    const read = await fromDocx(new Uint8Array(bytes), acceptsChanges).catch((error) => {
+    const read = await fromDocx(new Uint8Array(bytes)).catch((error) => {
       const cause =
         error instanceof RangeError
           ? "It is too large."
           : "It is damaged, locked with a password, or not a Word document.";
       throw new Error(`“${file.name}” was not added. ${cause}`);
     });
-    return { ...read, cautions: read.cautions.map(about) };
+    const { text, spans, pictures, cautions } = read;
+    return { text, spans, pictures, cautions: cautions.map(about), word: read };
   }
   const { text, caution } = await readText(file);
   const cautions = caution ? [caution] : [];

@@ -5,6 +5,13 @@
 
 import { Parser } from "htmlparser2";
 import {
+  isAnchor,
+  type Reference,
+  REFERENCE_SIGN,
+  referenceAt,
+  spellReference,
+} from "../format/references";
+import {
   exhibitAt,
   indented,
   indentOf,
@@ -14,7 +21,7 @@ import {
   PLAIN,
   type Style,
 } from "../format/styles";
-import { Builder, type Imported, type Values } from "./builder";
+import { Builder, type Imported, type Label, type Values } from "./builder";
 import {
   type Attributes,
   continuesWordItem,
@@ -98,8 +105,10 @@ export interface FromHtml extends Imported {
   mayBeginMidList: boolean;
 }
 
-export function fromHtml(html: string): FromHtml {
-  const reader = new Reader();
+/** `staying` has the anchors of the document that it is for. */
+export function fromHtml(html: string, staying = new Set<string>()): FromHtml {
+  const coming = Array.from(html.matchAll(/ data-anchor="(\d+)"/g), ([, anchor]) => anchor);
+  const reader = new Reader(staying, new Set(coming));
   new Parser(reader).end(html);
   return reader.finish();
 }
@@ -125,6 +134,11 @@ class Reader {
   private addsCharacters = false;
   private mayBeginMidList = false;
 
+  constructor(
+    private readonly staying: Set<string>,
+    private readonly coming: Set<string>,
+  ) {}
+
   private get context(): Context {
     return this.stack.at(-1)!;
   }
@@ -133,6 +147,9 @@ class Reader {
     const [outer, css] = [this.context, this.sheet.styleOf(tag, written)];
     const attributes: Attributes = { ...written, style: css };
     const values = valuesOf(tag, attributes, css, outer.values);
+    const anchor = written["data-anchor"] ?? "";
+    if (BLOCKS.has(tag))
+      values.anchor = isAnchor(anchor) && !this.staying.has(anchor) ? anchor : "";
     const sheetMedia = tag === "style" ? (written.media ?? "") : undefined;
     const context: Context = { ...outer, values, close: undefined, sheetMedia };
     this.stack.push(context);
@@ -229,7 +246,8 @@ class Reader {
     // The plain text of a paste has Word's comments too.
     this.addsCharacters ||= isComment;
     context.isNoteLink = tag === "a" && isBacklink(attributes);
-    const isMarkup = isComment || UNSEEN.has(tag) || context.isNoteLink;
+    const isMarkup =
+      isComment || UNSEEN.has(tag) || context.isNoteLink || "data-drawn" in attributes;
     const isShut = "hidden" in attributes || (tag === "dialog" && !("open" in attributes));
     const isClipped = this.isFromExcel && tag === "span";
     context.isHidden = !isMarkup && !isClipped && (isShut || HIDING_CSS.test(css));
@@ -238,7 +256,9 @@ class Reader {
 
   private open(tag: string, attributes: Attributes, css: string, context: Context) {
     const [{ builder }, { grid }, note] = [this, context, noteReferred(tag, attributes)];
-    if (note) {
+    const reference = referenceAt(attributes["data-reference"] ?? "");
+    if (reference) this.openReference(reference, context);
+    else if (note) {
       if (!attributes["data-note"]) this.linked.set(note, builder.place);
       builder.write(NOTE_SIGN, { note: this.labelOf(note) });
       context.isUnseen = context.isNoteLink = true;
@@ -258,6 +278,13 @@ class Reader {
     else if (BLOCKS.has(tag) || BLOCK_CSS.test(css)) this.openBlock(tag, attributes, context);
   }
 
+  private openReference(reference: Reference, context: Context) {
+    if (![this.staying, this.coming].some((it) => it.has(reference.anchor)))
+      return this.builder.omit("the updating of a reference, whose clause is not in this document");
+    this.builder.write(REFERENCE_SIGN, { ...context.values, link: spellReference(reference) });
+    context.isUnseen = true;
+  }
+
   private openBlock(tag: string, attributes: Attributes, context: Context) {
     const [{ builder }, { style: around, list }] = [this, context];
     // The notes of a page are often the items of a list, whose numbers are then those of the notes.
@@ -269,7 +296,13 @@ class Reader {
     if (tag === "table") this.openTable(context);
     if (tag === "ul" || tag === "ol") context.list = new List(tag, attributes, list, builder);
     const isCounted = !this.hasWords && !!list?.beginsByCounting(attributes);
-    const label = isItem ? list?.label(attributes, builder) : undefined;
+    const own = parseStyle(attributes["data-style"] ?? "");
+    const label: Label | undefined =
+      "depth" in own
+        ? { depth: own.depth, own }
+        : isItem
+          ? list?.label(attributes, builder)
+          : undefined;
     this.mayBeginMidList ||= isCounted && !!label?.text;
     if (label) builder.beginItem(label);
     this.addsCharacters ||= !!label?.text;
@@ -351,7 +384,7 @@ class Reader {
     }
     if (around.kind === "note") return around;
     const own = parseStyle(attributes["data-style"] ?? "");
-    if (own.kind === "picture" || indentOf(own)) return own;
+    if (/picture|break|header/.test(own.kind) || indentOf(own)) return own;
     if (/^h[1-6]$/.test(tag)) return { kind: "heading", level: Number(tag[1]) };
     if (continuesWordItem(attributes)) return indented(this.wordDepth + 1);
     const isQuote = tag === "blockquote" || /Mso(Intense)?Quote/.test(attributes.class ?? "");

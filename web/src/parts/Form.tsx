@@ -8,13 +8,15 @@ interface Props {
   action: string;
   submit(fields: Fields): Promise<unknown>;
   cancel?(): void;
+  /** What that button says, where it undoes nothing. */
+  leave?: string;
   isGrave?: boolean;
   isDisabled?: boolean;
   children?: ComponentChildren;
 }
 
 /** A form that keeps what was typed if it fails, and says why. */
-export function Form({ action, submit, cancel, isGrave, isDisabled, children }: Props) {
+export function Form({ action, submit, cancel, leave, isGrave, isDisabled, children }: Props) {
   const { isBusy, failure, run } = useAction();
   function onSubmit(event: SubmitEvent) {
     event.preventDefault();
@@ -28,7 +30,7 @@ export function Form({ action, submit, cancel, isGrave, isDisabled, children }: 
       <div class="buttons">
         {cancel && (
           <button type="button" onClick={cancel}>
-            Cancel
+            {leave ?? "Cancel"}
           </button>
         )}
         <button class={isGrave ? "grave" : "primary"} disabled={isBusy || isDisabled}>

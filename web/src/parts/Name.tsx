@@ -1,5 +1,5 @@
 import type { Person } from "../peer/types";
-import { NAME_WARNINGS, nameOf, shownKey, tint } from "../words";
+import { NAME_WARNINGS, nameOf, shorten, shownKey, tint } from "../words";
 
 /** A name that could mislead is never shown without its key and a warning. */
 export function Name({ person, withKey }: { person: Person; withKey?: boolean }) {
@@ -43,6 +43,19 @@ export function Avatar({ person }: { person: Person }) {
       title={nameOf(person)}
     >
       {initial}
+    </span>
+  );
+}
+
+/** Whose words these are. A name that a file gave is only a claim, and never stands without its signer's. */
+export function Signature({ signer, claimed }: { signer: Person; claimed?: string | null }) {
+  if (!claimed) return <Name person={signer} />;
+  return (
+    <span>
+      <bdi class="name">“{shorten(claimed, 60)}”</bdi>{" "}
+      <small>
+        says a file from <Name person={signer} />
+      </small>
     </span>
   );
 }

@@ -55,3 +55,27 @@ export function useTicks(periodMs: number): number {
   }, []);
   return ticks;
 }
+
+/**
+ * A number, and a hook that has it go up after a pause if `isDue`, once for each `occasion`. A page that is
+ * hidden waits until it is shown.
+ */
+export function useRetries(usualPauseMs: number) {
+  const [tries, setTries] = useState(0);
+  function useRetry(isDue: boolean | undefined, occasion: unknown, pauseMs = usualPauseMs) {
+    useEffect(() => {
+      if (!isDue) return;
+      const retry = () => setTries((before) => before + 1);
+      const whenShown = () =>
+        document.hidden
+          ? document.addEventListener("visibilitychange", retry, { once: true })
+          : retry();
+      const timer = setTimeout(whenShown, pauseMs);
+      return () => {
+        clearTimeout(timer);
+        document.removeEventListener("visibilitychange", retry);
+      };
+    }, [isDue, occasion]);
+  }
+  return [tries, useRetry] as const;
+}

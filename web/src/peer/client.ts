@@ -34,7 +34,7 @@ export async function enter(code: string) {
   await keep(await (await send("POST", address("enter"), { code })).json());
 }
 
-function isSealed(problem: unknown): boolean {
+export function isSealed(problem: unknown): boolean {
   return problem instanceof Problem && problem.kind === "sealed";
 }
 
@@ -111,16 +111,6 @@ export async function request<T>(
   const response = await sendWithToken(method, path, body, signal);
   const isJson = response.headers.get("content-type") === "application/json";
   return isJson ? parseWithDottedNames(await response.text()) : (response.blob() as Promise<T>);
-}
-
-/** At least so many bytes of a file, unless it is shorter. */
-export async function startOf(path: string, bytes: number): Promise<Blob> {
-  const reader = (await sendWithToken("GET", path)).body!.getReader();
-  let start = new Blob();
-  for (let part; start.size < bytes && (part = (await reader.read()).value);)
-    start = new Blob([start, part]);
-  await reader.cancel();
-  return start;
 }
 
 /** A token lasts only as long as the peer runs, so a refusal of it is worth one more try. */

@@ -311,7 +311,12 @@ export class Dossier {
   private readonly refreshCatalogue = this.refreshing(async () => {
     // The people come first, so that no document is drawn before their colours are dealt.
     const [before, now] = [this.people.value, await this.get("people")];
-    dealTints(now.people.map(({ person }) => person.key));
+    dealTints(
+      now.people.flatMap(({ person, same_person_as }) => (same_person_as ? [] : person.key)),
+      now.people.flatMap(({ person, same_person_as: chief }) =>
+        chief ? [[person.key, chief]] : [],
+      ),
+    );
     this.people.value = now;
     await this.readDocuments();
     // Changes of name are in the permission history.

@@ -4,6 +4,127 @@
  */
 
 export interface paths {
+    "/api/audit": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Who has a seat where, by this peer's own copies and the rolls that it holds. */
+        get: operations["audit"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/audit.csv": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The same, for a spreadsheet. */
+        get: operations["audit_sheet"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/autostart": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Whether this peer starts when its user logs in. */
+        get: operations["autostart"];
+        put?: never;
+        /** Has this peer start when its user logs in, with the options that it has now, or no longer. */
+        post: operations["set_autostart"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/backup": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** How this home's backup stands. */
+        get: operations["backup_status"];
+        put?: never;
+        /** Chooses the backup's folder, or ends the backups. */
+        post: operations["back_up_to"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/backup/now": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Brings the backup up to date. The answer's `failure` says if that did not work. */
+        post: operations["back_up_now"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/backup/places": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** The folders that can be chosen from one. */
+        post: operations["places"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/backup/restore": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Has a peer with no dossiers start again under the key of a backup, sealed, and then take that in. */
+        post: operations["restore_backup"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/damage": {
         parameters: {
             query?: never;
@@ -32,6 +153,74 @@ export interface paths {
         put?: never;
         /** Reads a file in UTF-8, UTF-16 or Windows-1252. Nothing is saved. */
         post: operations["decode"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/device": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** This person's card, and her computers. */
+        get: operations["devices"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/device/admit": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Previews the grants that a member's card still needs wherever the user is an admin, or signs them. */
+        post: operations["admit_card"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/device/lost": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Reports one of this person's computers lost, which cannot be withdrawn. */
+        post: operations["lose_device"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/device/setup": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Makes a card of this home's key and two new ones. Their phrase is in the answer, and nowhere else. */
+        post: operations["set_up_devices"];
         delete?: never;
         options?: never;
         head?: never;
@@ -77,6 +266,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/answers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Accepts or rejects suggestions. What is accepted becomes the work of whoever accepts it. */
+        post: operations["answer"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/approve": {
         parameters: {
             query?: never;
@@ -105,6 +311,23 @@ export interface paths {
         put?: never;
         /** Attaches the body as an exhibit. Only its name and hash go to colleagues, who fetch the rest. */
         post: operations["attach"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/attach-many": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Attaches many files. Each is a line of JSON with its `name` and its length in `bytes`, and then those bytes. One that was attached under that name before is passed over, so a request that failed can be made again. */
+        post: operations["attach_many"];
         delete?: never;
         options?: never;
         head?: never;
@@ -361,6 +584,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/drafts/{document}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A document with its formatting, and a basis by which any member's peer can give the same text again. */
+        get: operations["draft"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/edit": {
         parameters: {
             query?: never;
@@ -449,6 +689,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/exhibit-tree": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** One folder of exhibits, or those that a filter finds. */
+        get: operations["exhibit_tree"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/exhibits": {
         parameters: {
             query?: never;
@@ -495,6 +752,40 @@ export interface paths {
         put?: never;
         /** Fetches whatever of an exhibit is missing or damaged here. A request that is abandoned keeps what has come. */
         post: operations["fetch_exhibit"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/exhibits/{exhibit}/words": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A stretch of the words of an exhibit that has been fetched, as a search reads them. */
+        get: operations["exhibit_words"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/fetch-exhibits": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Fetches whatever is missing of many exhibits. A request that is abandoned keeps what has come. */
+        post: operations["fetch_exhibits"];
         delete?: never;
         options?: never;
         head?: never;
@@ -711,6 +1002,24 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/left-exhibits": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** How the user's exhibits stand at the hubs, if she has any to leave. This asks nobody. */
+        get: operations["leaving"];
+        put?: never;
+        /** Leaves them, as a running peer does by itself, and answers when every hub has them or has failed. */
+        post: operations["leave_exhibits"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/live/{document}": {
         parameters: {
             query?: never;
@@ -742,6 +1051,23 @@ export interface paths {
         get: operations["log"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/markup": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Adds the changes and comments that someone outside has made on a draft, under the names that their file claims. */
+        post: operations["mark_up"];
         delete?: never;
         options?: never;
         head?: never;
@@ -976,6 +1302,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/dossiers/{dossier}/redline/{document}/{from}/{to}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every change of words from one version of a document to another, by position, with who made it. */
+        get: operations["redlined"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/dossiers/{dossier}/refresh": {
         parameters: {
             query?: never;
@@ -1106,8 +1449,8 @@ export interface paths {
             cookie?: never;
         };
         /**
-         * The places where some words appear: first where they are together, and then where they are apart.
-         *     In each of those, deleted documents come last.
+         * The places in one dossier's documents where some words appear: first where they are together, and then
+         *     where they are apart. In each of those, deleted documents come last.
          */
         get: operations["search"];
         put?: never;
@@ -1223,6 +1566,24 @@ export interface paths {
         get: operations["last_excluded"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/dossiers/{dossier}/suggestions": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The suggested changes that wait for an answer. None of them is part of the text. */
+        get: operations["suggestions"];
+        put?: never;
+        /** Suggests a change, or rewords one's own suggestion. */
+        post: operations["suggest"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1596,6 +1957,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/join-all": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Fetches every dossier that one peer shares with this person. What it shares later is offered. */
+        post: operations["join_all"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/network": {
         parameters: {
             query?: never;
@@ -1614,6 +1992,112 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/news": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * What is unread, and what waits for this person, in every dossier. It loads only those that have changed
+         *     since they were last noted.
+         */
+        get: operations["news"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/offboard": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Adds a clerk's signature to the strike of a leaver's keys, and reports where they are out. */
+        post: operations["offboard"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/offers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The dossiers that colleagues have shared, and that are not here, as far as has been heard. */
+        get: operations["offers"];
+        put?: never;
+        /** Accepts or declines some of those, or stops asking some colleagues. */
+        post: operations["answer_offers"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/offers/ask": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** The offers, once each of those colleagues has been asked afresh. */
+        post: operations["ask_sources"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/office": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Makes this peer a bureau's office. */
+        post: operations["become_office"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/onboard": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Previews the grants that a list of staff asks for, or signs them. */
+        post: operations["onboard"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/pass": {
         parameters: {
             query?: never;
@@ -1625,6 +2109,41 @@ export interface paths {
         get: operations["pass"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/places": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The dossiers, documents and exhibits with some words in their names. */
+        get: operations["named_places"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/pool": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The hubs of which each new dossier lists two, unless it is given others. */
+        get: operations["hub_pool"];
+        put?: never;
+        /** Adds and removes such hubs, and answers with the new pool. */
+        post: operations["change_hub_pool"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1682,6 +2201,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/api/recover": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Has a peer with no dossiers start again under the key of a phrase, sealed, and then fetch that key's
+         *     dossiers from one peer.
+         */
+        post: operations["recover"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/api/reentry": {
         parameters: {
             query?: never;
@@ -1728,6 +2267,41 @@ export interface paths {
         put?: never;
         /** Ends a warning that sealing left. */
         post: operations["assure"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/search": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every match in the documents, comments and held exhibits of every dossier, and what could not be searched. */
+        get: operations["search_all"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/api/steward": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Whether this peer is a steward, and whom it heeds. */
+        get: operations["stewardship"];
+        put?: never;
+        /** Opts in or out, or loads a cooperative's file. */
+        post: operations["change_stewardship"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1824,6 +2398,19 @@ export interface components {
             others?: components["schemas"]["Change"][];
             removal?: components["schemas"]["Removal"] | null;
         };
+        /** @description Lets in the other keys on a member's card, wherever the user is an admin, with the role that she has there. */
+        AdmitCard: {
+            /**
+             * @description By default, the user's own.
+             * @default null
+             */
+            card?: string | null;
+            /**
+             * @description As for onboarding.
+             * @default null
+             */
+            shown?: string | null;
+        };
         /** @description Something that needs a person's attention. */
         Alert: {
             behind?: components["schemas"]["Person"] | null;
@@ -1839,6 +2426,20 @@ export interface components {
             person: components["schemas"]["Person"];
             remedy?: components["schemas"]["Intention"] | null;
             step?: components["schemas"]["NextStep"] | null;
+        };
+        /** @description One answer to any number of suggestions. */
+        Answer: {
+            /** @description Whether they are accepted. Otherwise they are rejected. */
+            accept: boolean;
+            /** @description The `op` of each, or a unique start of it. */
+            suggestions: string[];
+        };
+        /** @description What an answer did. */
+        Answered: components["schemas"]["Signed"] & {
+            /** @description How many suggestions it settled. */
+            answered: number;
+            /** @description How many it did not, because they are outdated, or have been reworded or answered meanwhile. */
+            passed_over: number;
         };
         /** @description Grants what an invitation offered. */
         Approve: {
@@ -1863,8 +2464,59 @@ export interface components {
             /** @description The id of the exhibit. */
             exhibit: string;
         };
+        /** @description What became of many files. */
+        AttachedMany: {
+            /**
+             * Format: int64
+             * @description How many are durable here, and newly listed.
+             */
+            attached: number;
+            /** @description Why colleagues will not get them soon, if that is known. */
+            caveat?: string | null;
+            /** @description The rest. */
+            left_out: components["schemas"]["LeftOut"][];
+            /**
+             * Format: int64
+             * @description How many had been attached under the same name before, byte for byte.
+             */
+            unchanged: number;
+        };
         /** @enum {string} */
-        Attribute: "paragraph" | "bold" | "italic" | "underline" | "strike" | "code" | "link" | "note" | "direction";
+        Attribute: "paragraph" | "bold" | "italic" | "underline" | "strike" | "code" | "link" | "note" | "direction" | "anchor";
+        /** @description The seats that are open. */
+        Audit: {
+            /** @description By dossier, and then by key. */
+            seats: components["schemas"]["AuditedSeat"][];
+        };
+        /** @description One key's role in one dossier. */
+        AuditedSeat: {
+            /**
+             * Format: int32
+             * @description How long ago that was.
+             */
+            age_s: number;
+            /** @description The steward whose roll says so, or this peer. */
+            by: string;
+            /** @description The dossier's id if it is here, and otherwise a hash of that. */
+            dossier: string;
+            /** @description Whether it is on this office's list of staff. */
+            in_staff: boolean;
+            /** @description Whether it is struck. */
+            is_struck: boolean;
+            /** @description The key. */
+            key: string;
+            /** @description Whose key it is, by the list of staff or else by that dossier. */
+            name?: string | null;
+            /** @description Its role. */
+            role: components["schemas"]["Role"];
+            /** @description Its name, likewise. */
+            title?: string | null;
+        };
+        /** @description Whether a home's peer starts at login. */
+        Autostart: {
+            /** @description Whether it does. */
+            is_on: boolean;
+        };
         /** @description Operations to wait for. */
         Await: components["schemas"]["Names"] & {
             /**
@@ -1879,6 +2531,35 @@ export interface components {
         Awaited: {
             /** @description Whether all of them are saved and decided. */
             held: boolean;
+        };
+        /** @description Where the backup is to go. */
+        BackUpTo: {
+            /** @description The whole path of a folder that exists. Without one there are no more backups, and those so far stay. */
+            folder?: string | null;
+        };
+        /** @description How this home's backup stands. */
+        Backup: {
+            /**
+             * Format: int64
+             * @description How long ago it last held everything.
+             */
+            age_s?: number | null;
+            /** @description Why the last attempt failed, if it did. */
+            failure?: string | null;
+            /** @description How many of its files have yet to be restored. */
+            files_to_restore: number;
+            /** @description How many of them were missing, damaged or under another phrase, and so were not. */
+            files_unrestored: number;
+            /** @description Where it goes, if there is one. */
+            folder?: string | null;
+            /** @description Whether this home has a recovery phrase, without which it can have none. */
+            has_phrase: boolean;
+            /** @description Whether it has failed, and has not been complete for a day. */
+            is_overdue: boolean;
+            /** @description Whether it is being written or restored now. */
+            is_running: boolean;
+            /** @description What the restoring found no file of, such as a dossier by its name. */
+            missing: string[];
         };
         /** @description What a file held when it was last exported or imported. */
         Basis: {
@@ -1895,6 +2576,28 @@ export interface components {
             insertion?: string | null;
             /** Format: int32 */
             length: number;
+        };
+        /** @description Makes this peer an office, or gives it newer files. */
+        BecomeOffice: {
+            /** @description The text of the `cooperative.json`. */
+            cooperative: string;
+            /** @description That of the bureau's list of staff. */
+            staff: string;
+        };
+        /** @description What is directly in a folder, or what a filter has found. Numbers in names sort by their value. */
+        Branch: {
+            /** @description How many exhibits of the dossier are deleted. */
+            deleted: number;
+            /** @description The files. */
+            exhibits: components["schemas"]["Exhibit"][];
+            /** @description The folders. */
+            folders: components["schemas"]["ExhibitFolder"][];
+            /** @description Whether this peer fetches every exhibit by itself, for use offline. */
+            keeps_all: boolean;
+            /** @description How many more of those two there are, beyond the limit. */
+            more: number;
+            /** @description All the files that were selected, at any depth. */
+            total: components["schemas"]["Tally"];
         };
         /** @description What came of reading a bundle. */
         BundleRead: {
@@ -1937,12 +2640,40 @@ export interface components {
             /** @description Who. */
             person: components["schemas"]["Person"];
         };
-        /** @description Changes the list of a dossier's hubs. */
+        /** @description Changes the list of a dossier's hubs, or the pool. */
         ChangeHubs: {
             /** @description Each is what `tideline hub` printed, or the URL of an iroh relay. */
             add?: string[];
             /** @description Each is a listed address, or just its `IP:PORT`. */
             remove?: string[];
+        };
+        /** @description Changes that. Whatever is left out stays as it is. */
+        ChangeStewardship: {
+            /**
+             * @description The text of a `cooperative.json`.
+             * @default null
+             */
+            cooperative?: string | null;
+            /**
+             * @description Those of which they are to be told again.
+             * @default []
+             */
+            list?: string[];
+            /**
+             * @description The keys of her own bureau's offices. With none she uses all that the file lists.
+             * @default null
+             */
+            offices?: string[] | null;
+            /**
+             * @description Whether it is to be a steward.
+             * @default null
+             */
+            on?: boolean | null;
+            /**
+             * @description Dossiers of which offices are to be told nothing from now on.
+             * @default []
+             */
+            unlist?: string[];
         };
         /** @description One character, wherever the text has moved it to. */
         Character: {
@@ -2011,6 +2742,15 @@ export interface components {
             text?: string | null;
             /** @description An index into its wordings. */
             wording?: number | null;
+        };
+        /** @description Who a file says wrote something, and when. */
+        Claim: {
+            /**
+             * Format: int32
+             * @description In Unix seconds.
+             */
+            at_s?: number | null;
+            name: string;
         };
         /** @description A sentence that a merge or an exclusion has left as nobody who changed it ever saw it. */
         Collision: {
@@ -2108,7 +2848,7 @@ export interface components {
          * @description What an alert is about.
          * @enum {string}
          */
-        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "awaits_showing" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "earlier_backups" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
+        Concern: "removed" | "removal_expected" | "suspended" | "served_on_notice" | "waived" | "excluded_under_waiver" | "lost_charter" | "contestable" | "dispute" | "lapsed" | "lapsed_demotion" | "crossed_demotions" | "no_admin" | "can_still_revoke" | "vote_short" | "awaits_showing" | "proposal" | "overtaken" | "dropped" | "heavy_writer" | "work_waiting" | "work_left_behind" | "damaged_exhibit" | "earlier_backups" | "struck_key" | "doubtful_move" | "untrusted_mover" | "barred" | "barred_key" | "damaged_origin" | "missed_removal" | "work_cut_short" | "withdrawn_work";
         /** @description A yes to a preview. */
         Consent: {
             /** @description What was previewed. */
@@ -2180,6 +2920,15 @@ export interface components {
             peers: {
                 [key: string]: components["schemas"]["Contact"];
             };
+        };
+        /** @description A stretch of text with some of what is on either side. */
+        Context: {
+            /** @description What comes just after. */
+            after: string;
+            /** @description What comes just before it. */
+            before: string;
+            /** @description The stretch. */
+            was: string;
         };
         /** @description One author's part in a history. */
         Contribution: {
@@ -2275,6 +3024,40 @@ export interface components {
             /** @description A dossier to open, in place of the list of them. */
             dossier?: string | null;
         };
+        /** @description One key on a card. */
+        Device: {
+            /**
+             * Format: int32
+             * @description Its place on the card, from 1.
+             */
+            device: number;
+            /** @description Whether it has been reported lost, or removed from a dossier in which another stayed. */
+            is_lost: boolean;
+            /** @description Whether this computer has heard from it. */
+            is_seen: boolean;
+            /** @description Whether it is this computer's. */
+            is_this: boolean;
+            /** @description The key. */
+            key: string;
+        };
+        /** @description A new card. */
+        DeviceSetup: components["schemas"]["Devices"] & {
+            /** @description Eighteen words, which are kept nowhere. Whoever has them can act as devices 2 and 3, and report any lost. */
+            phrase: string;
+        };
+        /** @description This person's card and computers. */
+        Devices: {
+            /** @description What she gives an admin in place of her key, once she has set one up. */
+            card?: string | null;
+            /** @description Words that stand for all its keys. */
+            fingerprint?: string | null;
+            /** @description Those keys. */
+            keys: components["schemas"]["Device"][];
+            /** @description The names of those in which she must ask an admin. */
+            others_to_admit: string[];
+            /** @description The names of her dossiers that have yet to let them all in, and in which she is an admin. */
+            own_to_admit: string[];
+        };
         /** @description What removing someone everywhere would change. Each dossier then takes its own revocation. */
         Dismissal: {
             /**
@@ -2284,6 +3067,8 @@ export interface components {
             dossiers: components["schemas"]["Prospect"][];
             /** @description Their whole key. */
             key: string;
+            /** @description What names them in each revocation: their card if all their keys are meant, or else that key. */
+            who?: string;
         };
         /** @description A document that is shown. */
         Document: {
@@ -2306,6 +3091,39 @@ export interface components {
             /** @description The lines, counted from 1, that have struck words or a number which the text does not show. */
             misleading_lines?: number[];
             /** @description Its text. */
+            text: string;
+        };
+        /** @description What one dossier has for this person. */
+        DossierNews: components["schemas"]["Summary"] & {
+            /** @description Its id. */
+            dossier: string;
+            /** @description Whether its sentences to settle have yet to be counted since it last changed. */
+            is_counting: boolean;
+            /** @description Whether it is still being looked at, so that `items` may be out of date. */
+            is_looking: boolean;
+            /** @description The most urgent first. */
+            items: components["schemas"]["NewsItem"][];
+        };
+        /** @description A dossier that is not here, as a colleague describes it. */
+        DossierOffer: {
+            /** @description Its id. */
+            dossier: string;
+            /** @description Who offers it. */
+            from: components["schemas"]["Person"];
+            /** @description Whether a dossier here has the same name. */
+            has_namesake: boolean;
+            /** @description Its name. */
+            name?: string | null;
+            /**
+             * Format: int32
+             * @description How many operations it is said to have.
+             */
+            operations: number;
+        };
+        Draft: {
+            /** @description Names its version, alike for every member. */
+            basis: string;
+            formats: components["schemas"]["Formats"];
             text: string;
         };
         /** @description A grant or revocation that a charter can drop by name. */
@@ -2433,7 +3251,8 @@ export interface components {
         };
         /** @description An attached file. */
         Exhibit: {
-            /** @description Whether no second copy is known, so that losing one laptop may lose it. */
+            at_hub?: components["schemas"]["HubCopy"] | null;
+            /** @description Whether no second copy is known on a laptop, so that losing one laptop may lose it. */
             at_risk: boolean;
             /** @description Who attached it. */
             attached_by: components["schemas"]["Person"];
@@ -2491,6 +3310,31 @@ export interface components {
         } | {
             /** @description Says whether this peer fetches every exhibit by itself. */
             keep_all: boolean;
+        };
+        /** @description A folder of exhibits. */
+        ExhibitFolder: {
+            /** @description How the names of its exhibits begin. */
+            path: string;
+            /** @description Those, at any depth. */
+            total: components["schemas"]["Tally"];
+        };
+        /** @description A paragraph, a row or a page. */
+        ExhibitPart: {
+            /** @description Where it is, such as "Fees, row 12". */
+            place?: string | null;
+            /** @description Its words before the match, in it, and after it. */
+            words: string[];
+        };
+        /** @description A stretch of an exhibit's words. */
+        ExhibitWords: {
+            /** @description A place in the stretch before, if there is one. */
+            earlier?: number | null;
+            /** @description Why some or all of the exhibit's words are missing, in words that follow its name. */
+            gap?: string | null;
+            /** @description A place in the next. */
+            later?: number | null;
+            /** @description Its paragraphs, rows or pages. A very long one is parted between stretches. */
+            parts: components["schemas"]["ExhibitPart"][];
         };
         /** @description A dossier's exhibits. */
         Exhibits: {
@@ -2563,6 +3407,16 @@ export interface components {
             /** @description Its id. */
             exhibit: string;
         };
+        /** @description What came of fetching many exhibits. */
+        FetchedMany: {
+            /**
+             * Format: int64
+             * @description How many are here whole.
+             */
+            fetched: number;
+            /** @description The rest. */
+            left_out: components["schemas"]["LeftOut"][];
+        };
         /** @description A change to the list of documents, which are given by id. */
         Filing: {
             /** @description Answers with the new document's id. It never replaces one that exists. */
@@ -2586,6 +3440,63 @@ export interface components {
             recover: {
                 document: string;
             };
+        };
+        /** @description One match. */
+        Finding: {
+            /** @description The words after it. */
+            after: string;
+            /** @description Where it or its comment is in a document, in code points; or where it is in an exhibit's words. */
+            at: number;
+            /** @description The words before it. */
+            before: string;
+            /** @description The id of its dossier. */
+            dossier: string;
+            /** @description The name of that. */
+            dossier_name: string;
+            /** @description The id of its document or exhibit. */
+            id: string;
+            /** @description Whether that has been deleted. */
+            is_deleted?: boolean;
+            /** @description Whether the words are apart there, so that `text` is only the rarest of them. */
+            is_scattered?: boolean;
+            /** @description Its length there. */
+            length: number;
+            /** @description The name of that. */
+            name: string;
+            /** @description The page of a PDF on which it begins. */
+            page?: number | null;
+            /** @description Where it is in another exhibit, such as "Fees, row 12"; or who wrote its comment. */
+            place?: string | null;
+            /** @description The id of its comment or reply. */
+            remark?: string | null;
+            /** @description Where each struck part of a document starts and ends, counted from the start of `before`. */
+            struck?: number[][];
+            /** @description It, as it is written. */
+            text: string;
+            /** @description What it is in. */
+            within: components["schemas"]["Within"];
+        };
+        /** @description What a search has found, and where it could not look. */
+        Findings: {
+            /** @description For an answer that was wanted at once: how many dossiers are still being got ready. */
+            dossiers_to_read: number;
+            /** @description The same for exhibits. */
+            exhibits_to_read: number;
+            /** @description Whether a dossier has excluded work, which is never searched. */
+            has_excluded_work: boolean;
+            /** @description Whether there are more, for a higher limit to find. */
+            is_cut_short: boolean;
+            /**
+             * @description One for each match, by the name of its dossier. In each, titles and documents come before comments
+             *     and exhibits.
+             */
+            results: components["schemas"]["Finding"][];
+            /** @description What was searched only in part, or not at all. */
+            unsearched: components["schemas"]["Unsearched"][];
+            /** @description How many exhibits are among that, whether or not the limit lets them be listed. */
+            unsearched_exhibits: number;
+            /** @description How many of those are PDFs. */
+            unsearched_pdfs: number;
         };
         /** @description A key as words. */
         Fingerprint: {
@@ -2717,6 +3628,7 @@ export interface components {
             /** @description How many operations of the history are not in that version. */
             others: number;
         };
+        /** @description A place in a document. */
         Hit: {
             after: string;
             at: number;
@@ -2735,6 +3647,11 @@ export interface components {
             struck?: number[][];
             text: string;
         };
+        /**
+         * @description What a hub has of one exhibit.
+         * @enum {string}
+         */
+        HubCopy: "left" | "offered" | "unconfirmed" | "due";
         /** @description One of a dossier's hubs. */
         HubStatus: {
             /** @description Whether this peer is connected to it now. */
@@ -2772,7 +3689,7 @@ export interface components {
             /** @description Those for whom it is sealed there, and who have not been heard from at this hub. They may be using another. */
             unseen?: components["schemas"]["Person"][];
         };
-        /** @description The hubs that a dossier's admins have listed. */
+        /** @description The hubs that a dossier's admins have listed, or those of the pool. */
         Hubs: {
             /** @description Their addresses. Whoever has one can use that hub. */
             hubs: string[];
@@ -2789,6 +3706,8 @@ export interface components {
             key: string;
             /** @description The name that they go by in dossiers that they make. Elsewhere, an admin names them. */
             name?: string | null;
+            /** @description Their address: what a colleague gives `join-all`, to fetch the dossiers that the two share. */
+            peer?: string;
             /** @description Whether that is the keychain. */
             uses_keychain: boolean;
         };
@@ -2887,7 +3806,14 @@ export interface components {
          * @description The first reason that applies.
          * @enum {string}
          */
-        IsolationCause: "not_running" | "alone" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "colleague_at_hub" | "nobody_online";
+        IsolationCause: "not_running" | "alone" | "manual" | "no_network" | "no_hub" | "connecting" | "hubs_unreachable" | "colleague_at_hub" | "other_versions" | "nobody_online";
+        /** @description Whom to ask for all of this person's dossiers. */
+        JoinAll: {
+            /** @description The `peer` of their identity, their `KEY@IP:PORT`, or any ticket that they made. */
+            peer: string;
+            /** @description As for a join, in each of the dossiers that they share now. */
+            still_a_member?: string[];
+        };
         /** @description Someone who has an invitation's link. */
         JoinRequest: {
             /** @description Why to take particular care, if there is a reason. */
@@ -2909,6 +3835,24 @@ export interface components {
             requests: components["schemas"]["JoinRequest"][];
             /** @description The names on the invitations with which nobody has asked yet. */
             unanswered: string[];
+        };
+        /** @description What came of fetching several dossiers. */
+        JoinedAll: {
+            /** @description The rest. A running peer goes on trying them. */
+            failed: components["schemas"]["NotJoined"][];
+            /** @description The ids of those whose first copy is now complete, even if it was before. */
+            joined: string[];
+            /** @description Those of the joined in which work is held back until a second colleague or a hub has been heard. */
+            listening: string[];
+            /** @description Those of them that were moved from another dossier. No move is followed, so each may have an alert. */
+            moved: string[];
+        };
+        /** @description One member. */
+        KeysOfPerson: {
+            /** @description Her keys that hold open seats, the highest first. */
+            keys: string[];
+            /** @description What she is called. */
+            name?: string | null;
         };
         /**
          * @description A class of failure.
@@ -2941,6 +3885,42 @@ export interface components {
          * @enum {string}
          */
         LaterEdits: "keep" | "undo";
+        /** @description How the files that the user has attached stand at a dossier's hubs. Those that have expired there are not counted. */
+        Leaving: {
+            /**
+             * Format: int64
+             * @description Their size.
+             */
+            bytes: number;
+            /**
+             * Format: int64
+             * @description How much of those is still to be sent.
+             */
+            bytes_due: number;
+            /**
+             * Format: int64
+             * @description How many there are.
+             */
+            files: number;
+            /**
+             * Format: int64
+             * @description How many of them no hub has had whole.
+             */
+            files_due: number;
+            /** @description Whether every one is [left](HubCopy::Left), so that this laptop can be closed. */
+            is_done: boolean;
+            /** @description Whether every hub has failed at the last attempt. */
+            is_stuck: boolean;
+            /** @description All that in a few sentences. */
+            message: string;
+        };
+        /** @description A file that was passed over. */
+        LeftOut: {
+            /** @description Its name. */
+            name: string;
+            /** @description Why, as a clause. */
+            why: string;
+        };
         /** @description An exhibit that a history lists. */
         ListedExhibit: {
             /** @description The hash and size of its ciphertext, by which a bundle carries it. */
@@ -2999,11 +3979,70 @@ export interface components {
             id: string;
             prev?: string | null;
         };
+        /** @description Which device is lost. */
+        LoseDevice: {
+            /**
+             * Format: int32
+             * @description With the device phrase, its number on the card.
+             */
+            device?: number | null;
+            /** @description The device phrase, or the lost computer's own recovery phrase. */
+            phrase: string;
+        };
+        /** @description How the removal of a lost device stands. A running peer goes on with what is left. */
+        LostDevice: {
+            /** @description Each dossier here that it has been in. */
+            dossiers: components["schemas"]["LostFrom"][];
+            /** @description Its key. */
+            key: string;
+            /** @description The keys of the admins and offices that could not be told. */
+            silent: string[];
+        };
+        /** @description Where a lost key stands in one dossier. */
+        LostFrom: {
+            /** @description Its id. */
+            dossier: string;
+            /** @description Its name. */
+            name?: string | null;
+            /** @description By this computer's copy. */
+            state: components["schemas"]["SeatState"];
+        };
         MarkRead: {
             /** @description The id of the one document that was, or `exhibits`, or `others`. By default, all. */
             document?: string | null;
             /** @description The `version` that was read. */
             version: string;
+        };
+        MarkedChange: {
+            /** Format: int32 */
+            at: number;
+            by: components["schemas"]["Claim"];
+            /** Format: int32 */
+            delete: number;
+            formats?: components["schemas"]["Formats"] | null;
+            insert: string;
+        };
+        MarkedRemark: {
+            by: components["schemas"]["Claim"];
+            text: string;
+        };
+        MarkedThread: {
+            /** Format: int32 */
+            from: number;
+            /** @description The comment, and then its replies. */
+            remarks: components["schemas"]["MarkedRemark"][];
+            resolved: boolean;
+            /** Format: int32 */
+            to: number;
+        };
+        /** @description How much of some markup was new. */
+        MarkedUp: {
+            /** @description How many changes and remarks the document had already. */
+            known: number;
+            /** @description How many of those are outdated already, since the document has changed at their words. */
+            outdated: number;
+            remarks: number;
+            suggestions: number;
         };
         Marks: {
             /** @description The keys that spans refer to by index. */
@@ -3016,8 +4055,23 @@ export interface components {
             from: number;
             latest?: components["schemas"]["Reach"] | null;
             spans: components["schemas"]["Span"][];
+            /** @description How many wait in the whole document. */
+            suggested: number;
+            /** @description The suggestions that are on screen. */
+            suggestions: components["schemas"]["Suggestion"][];
             /** @description Where the open comments of the document are, on screen or not. */
             threads: components["schemas"]["Commented"][];
+        };
+        /** @description What a file adds to a document. Positions are in the text of its draft. */
+        Markup: {
+            /** @description The draft's `basis`. */
+            basis: string;
+            changes: components["schemas"]["MarkedChange"][];
+            /** @description The document's id. */
+            document: string;
+            /** @description Whether the file was exported from that draft. A change that had been answered by then is then being made anew. */
+            exported?: boolean;
+            threads: components["schemas"]["MarkedThread"][];
         };
         /** @description How an offer is taken. */
         Means: {
@@ -3030,6 +4084,8 @@ export interface components {
             members: {
                 [key: string]: components["schemas"]["Role"];
             };
+            /** @description The members again, with the keys that one card lists together. */
+            people?: components["schemas"]["KeysOfPerson"][];
             /** @description Everyone else who has had a seat. */
             removed: {
                 [key: string]: components["schemas"]["Removal"];
@@ -3039,7 +4095,7 @@ export interface components {
          * @description What is wrong with words that read as someone wrote them.
          * @enum {string}
          */
-        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "blank_line" | "rival_formats" | "repeated_text" | "repeated_document" | "imported_formats";
+        Misplacement: "ragged_row" | "shifted_row" | "stray_text" | "orphaned_text" | "blank_line" | "rival_formats" | "repeated_text" | "repeated_document" | "imported_formats" | "opposite_answers";
         /** @description The first so many operations to reach this peer. */
         Moment: {
             /**
@@ -3127,6 +4183,28 @@ export interface components {
          * @enum {string}
          */
         NameWarning: "similar_key" | "similar_name" | "unreadable" | "like_key" | "like_you";
+        /** @description A dossier, or a document or an exhibit in one. */
+        NamedPlace: {
+            /** @description The id of the dossier. */
+            dossier: string;
+            /** @description Its name. */
+            dossier_name: string;
+            /** @description The id of the document or exhibit, unless this is the dossier itself. */
+            id?: string | null;
+            /** @description Whether it is an exhibit. */
+            is_exhibit: boolean;
+            /** @description Its name. */
+            name: string;
+        };
+        /** @description The places whose names fit. */
+        NamedPlaces: {
+            /** @description Whether some dossier has yet to be looked at, so that asking again may give more. */
+            is_looking: boolean;
+            /** @description The first twelve. */
+            listed: components["schemas"]["NamedPlace"][];
+            /** @description How many there are. */
+            total: number;
+        };
         /** @description A version of the whole dossier, as the person who named it saw it. */
         NamedVersion: {
             author: components["schemas"]["Person"];
@@ -3156,7 +4234,7 @@ export interface components {
         NewDossier: {
             /** @description The keys of further founding admins, from senior to junior. */
             admins?: string[];
-            /** @description The addresses of the hubs to list. */
+            /** @description The addresses of the hubs to list. By default, two of the pool. */
             hubs?: string[];
             /** @description Its name. */
             name: string;
@@ -3168,6 +4246,45 @@ export interface components {
             /** @description The keys of the trustees, who are thereby admins too. By default, this person alone. */
             trustees?: string[];
         };
+        /** @description Someone on the list. */
+        Newcomer: {
+            /** @description That of her card, or of her only key. */
+            fingerprint: string;
+            /** @description How many of her keys are let in. */
+            keys: number;
+            /** @description Her name. */
+            name: string;
+        };
+        /** @description Every dossier, with what it has for this person. */
+        News: {
+            /** @description Those that have something unread, or a step that waits. The most urgent comes first. */
+            dossiers: components["schemas"]["DossierNews"][];
+            /** @description The others, by name. */
+            quiet: components["schemas"]["DossierNews"][];
+        };
+        /** @description One thing that is new, or that waits. */
+        NewsItem: {
+            /**
+             * Format: int32
+             * @description Its position there.
+             */
+            at?: number | null;
+            /** @description The id of the document in which it is, if it is in one. */
+            document?: string | null;
+            /** @description What kind of thing. */
+            kind: components["schemas"]["NewsKind"];
+            /** @description In two or three words. */
+            label: string;
+            /** @description The id of the comment or reply, if it is one. */
+            remark?: string | null;
+            /** @description In a sentence. */
+            words: string;
+        };
+        /**
+         * @description The kinds of news, from the most urgent to the least.
+         * @enum {string}
+         */
+        NewsKind: "damage" | "step" | "move" | "mention" | "sentences" | "suggestions" | "unread";
         /** @description The next thing that must happen for a removal to be final, or a charter adopted. */
         NextStep: {
             /** @description Those who can do it. */
@@ -3186,6 +4303,15 @@ export interface components {
             voted: components["schemas"]["Person"][];
             /** @description All that as a clause for this peer's person: "Cat must vote too". */
             words: string;
+        };
+        /** @description A dossier that has not come. */
+        NotJoined: {
+            /** @description Why not. */
+            cause: string;
+            /** @description Its id. */
+            dossier: string;
+            /** @description Its name. */
+            name?: string | null;
         };
         /** @description One message from the peer. */
         Notice: {
@@ -3222,6 +4348,35 @@ export interface components {
             /** @enum {string} */
             event: "sync";
         };
+        /** @description Strikes someone's keys, or reports on them. */
+        Offboard: {
+            /** @description Whether to sign nothing, and only report. */
+            report?: boolean;
+            /** @description Her card, or one whole key. */
+            who: string;
+        };
+        /** @description Where someone's removal stands. */
+        Offboarded: {
+            /**
+             * @description Whether every state is final, no office is silent, no steward is awaited, and for a card no other key
+             *     of hers is left.
+             */
+            done: boolean;
+            /** @description Each key in each dossier that an office or this computer knows of. */
+            dossiers: components["schemas"]["Receipt"][];
+            /** @description That of the card or key. */
+            fingerprint: string;
+            /** @description Whether every key is validly struck. No office reports on one before that. */
+            is_struck: boolean;
+            /** @description How many clerks have signed for every key. It takes two. */
+            signatures: number;
+            /** @description The offices that did not answer, that do not heed the strike, or that were restored and may lack rolls. */
+            silent: string[];
+            /** @description Those who have not. She may be in dossiers of theirs that are not listed here. */
+            stewards_awaited: components["schemas"]["Steward"][];
+            /** @description How many stewards have reported on all their dossiers since the strike. */
+            stewards_heard: number;
+        };
         /** @description A step that the reader can take. */
         Offer: {
             /** @description What it does, in words that follow the label. */
@@ -3231,6 +4386,38 @@ export interface components {
             /** @description How it is taken. */
             means: components["schemas"]["Means"];
         };
+        /** @description What this person says to some offers. */
+        OfferAnswer: {
+            /**
+             * @description The dossiers to fetch, each by its id, the start of that, or its name.
+             * @default []
+             */
+            accept?: string[];
+            /**
+             * @description Those that are not to be offered again.
+             * @default []
+             */
+            decline?: string[];
+            /**
+             * @description The keys of the sources that are to be asked no more.
+             * @default []
+             */
+            forget?: string[];
+        };
+        /** @description The dossiers that colleagues have shared with this person, and that are not here. */
+        Offers: {
+            /** @description Those that she has neither accepted nor declined. */
+            offers: components["schemas"]["DossierOffer"][];
+            /** @description Whom this peer asks. */
+            sources: components["schemas"]["Source"][];
+        };
+        /** @description An office. */
+        OfficeOpened: {
+            /** @description Its address, for the cooperative's file. */
+            peer: string;
+            /** @description How many people it serves. */
+            staff: number;
+        };
         /** @description How a file differs from this peer's own copy of its dossier. */
         Omissions: {
             /** @description How many other permission operations are here and not in the file. */
@@ -3239,6 +4426,41 @@ export interface components {
             lacked_revocations: number;
             /** @description The first hundred of them, beginning with those that stand. */
             revocations: components["schemas"]["LackedRevocation"][];
+        };
+        /** @description Lets a team into some dossiers. */
+        Onboard: {
+            /** @description In each of which the user is an admin. */
+            dossiers: string[];
+            /** @description Reader or editor. */
+            role: components["schemas"]["Role"];
+            /** @description The `outline` of a preview. Without it nothing is signed, and the answer is that preview. */
+            shown?: string | null;
+            /** @description The text of a CSV file, with the columns `name`, `card` and `team`. A whole key will do for a card. */
+            staff: string;
+            /** @description Without one, everyone on the list. */
+            team?: string | null;
+        };
+        /** @description Who is let in where, or would be. */
+        Onboarded: {
+            /** @description Each person in each dossier. */
+            granted: components["schemas"]["Placed"][];
+            /** @description What each of them gives `join-all`. It is the same for all, and lets nobody else in. */
+            invitation: string;
+            /** @description Stands for these very grants. */
+            outline: string;
+            /** @description Each person who is let in anywhere, once. */
+            people: components["schemas"]["Newcomer"][];
+            /** @description Those for whom nothing is signed. */
+            skipped: components["schemas"]["Skipped"][];
+        };
+        /** @description A colleague with whom no work can be exchanged until one of the two has upgraded. */
+        OtherProgram: {
+            /** @description Whether it is this computer's that must be upgraded. */
+            is_newer: boolean;
+            /** @description That, and what to do, in a few sentences. */
+            message: string;
+            /** @description Whose it is. */
+            person: components["schemas"]["Person"];
         };
         /** @description Typing on the browser's disk, which has refused to note that it is being sent. */
         OutdatedCopy: {
@@ -3403,6 +4625,27 @@ export interface components {
             name?: string | null;
             warning?: components["schemas"]["NameWarning"] | null;
         };
+        /** @description A folder to look in. */
+        Place: {
+            /** @description Without one, the answer has the user's own folder and the disks that are plugged in. */
+            folder?: string | null;
+        };
+        /** @description One person in one dossier. */
+        Placed: {
+            /** @description Its id. */
+            dossier: string;
+            /** @description Hers. */
+            name: string;
+            /** @description Its name. */
+            title?: string | null;
+        };
+        /** @description Where one can go from a folder. */
+        Places: {
+            /** @description The folder that it is in. */
+            above?: string | null;
+            /** @description The whole paths of the visible folders in it. */
+            within: string[];
+        };
         /** @description A version that this peer has held. */
         Position: {
             /**
@@ -3424,6 +4667,15 @@ export interface components {
         };
         /** @description One person's place in a dossier. */
         Profile: {
+            /** @description For the highest of those keys: that card, which stands for them all in a request. */
+            card?: string | null;
+            /** @description With it, the card's fingerprint. */
+            card_fingerprint?: string | null;
+            /**
+             * Format: int32
+             * @description Its number, if this is one of the keys on a card.
+             */
+            device?: number | null;
             /** @description Their key as words, to compare with what their own `tideline id` prints. */
             fingerprint: string;
             former_role?: components["schemas"]["Role"] | null;
@@ -3435,6 +4687,8 @@ export interface components {
             may_lapse?: boolean;
             /** @description Who. */
             person: components["schemas"]["Person"];
+            /** @description For each of the others: that highest key. They are one person, and are to be shown as one. */
+            same_person_as?: string | null;
             /** @description Their role, or their removal. */
             standing: components["schemas"]["Standing"];
         };
@@ -3499,12 +4753,57 @@ export interface components {
             /** @description Whether it was at a hub for some member when that was last visited. */
             sent_to_hub: boolean;
         };
+        /** @description Where one key stands in one dossier, and on whose word. */
+        Receipt: {
+            /** @description The keys of its admins. */
+            admins: string[];
+            /**
+             * Format: int32
+             * @description How long ago that was.
+             */
+            age_s: number;
+            /** @description The steward whose roll says so, or the peer whose own copy does. */
+            by: string;
+            /** @description The dossier's id if it is on this computer, and otherwise a hash of that. */
+            dossier: string;
+            /** @description The key. */
+            key: string;
+            /** @description Its name, likewise. */
+            name?: string | null;
+            /** @description Further keys of the same person that are still in, and that the report was not asked about. */
+            other_keys: string[];
+            /** @description Where it stands. */
+            state: components["schemas"]["SeatState"];
+        };
+        /** @description Makes a peer that has no dossiers into the one whose phrase this is. */
+        Recover: {
+            /**
+             * Format: int32
+             * @description With a device phrase, which device this is to be. By default it is the second, if that is unused.
+             */
+            device?: number | null;
+            /** @description The passphrase of this home from now on. */
+            passphrase: string;
+            /** @description Whom to ask for this person's dossiers, as for `join-all`. */
+            peer: string;
+            /** @description The words of a recovery phrase, or of a device phrase. */
+            phrase: string;
+        };
         /** @description The key of a home, and what opens its disk, as words. */
         RecoveryPhrase: {
             /** @description Whether a phrase that this home showed before opens it just as well, so that one paper is enough. */
             has_earlier?: boolean;
             /** @description Thirty-six words. Whoever has them can act as this person, and read this home. */
             phrase: string;
+        };
+        /** @description Some words of one version, and those of another that take their place. */
+        Redlined: {
+            /** @description Whoever wrote or deleted what differs. There is nobody if it differs only by an exclusion. */
+            authors: components["schemas"]["Person"][];
+            /** @description And in the second. */
+            new: number[];
+            /** @description Where they start and end in the first. */
+            old: number[];
         };
         /** @description Words that the second of two versions formats differently. */
         Reformatted: {
@@ -3530,6 +4829,8 @@ export interface components {
             author: components["schemas"]["Person"];
             /** Format: int32 */
             claimed_at_s?: number | null;
+            /** @description The name that a file gave its author, if it was imported. Nothing proves that. */
+            claimed_author?: string | null;
             id: string;
             is_reworded: boolean;
             /** @description Whether that is only the time of its author's later work, as for a remark that 0.3.0 signed. */
@@ -3659,6 +4960,15 @@ export interface components {
             /** @enum {string} */
             type: "look";
         };
+        /** @description Makes a peer that has no dossiers into the one whose backup this is. */
+        Restore: {
+            /** @description The backup's folder, or the one that it is in. */
+            folder: string;
+            /** @description The passphrase of this home from now on. */
+            passphrase: string;
+            /** @description The 36 words of a recovery phrase. */
+            phrase: string;
+        };
         /** @description What a restoration brought back. */
         Restored: {
             /** @description A warning, if only part of someone's work is here. */
@@ -3729,6 +5039,27 @@ export interface components {
             /** @description The passphrase from now on, unless `keychain` is set. */
             passphrase?: string | null;
         };
+        /**
+         * @description Where a struck key stands in one dossier, from the best to the worst.
+         * @enum {string}
+         */
+        SeatState: "final" | "contestable" | "member" | "unheard";
+        /** @description Some exhibits to fetch. */
+        Selection: {
+            /** @description Those with these ids. */
+            exhibits: string[];
+        } | {
+            /** @description Those on the list whose names begin so. */
+            folder: string;
+        };
+        /** @description Makes a card. */
+        SetUpDevices: {
+            /**
+             * @description Whether to make one though there is one already.
+             * @default false
+             */
+            replace?: boolean;
+        };
         /** @description What came of that. */
         Settled: {
             /** @description The names of the documents and exhibits that were copied. */
@@ -3750,6 +5081,22 @@ export interface components {
             /** @description The id of the one that was asked for, or of the first if that took several. */
             op: string;
         };
+        /** @description One for whom nothing is signed. */
+        Skipped: components["schemas"]["Placed"] & {
+            /** @description Whether that is only because she is in already. */
+            is_member: boolean;
+            /** @description Why not. */
+            why: string;
+        };
+        /** @description A peer that is asked for this person's dossiers. */
+        Source: {
+            /** @description Whether dossiers that she has asked for have yet to come from it. */
+            is_awaited: boolean;
+            /** @description Whose it is. */
+            person: components["schemas"]["Person"];
+            /** @description Why they have not, if that is known. */
+            trouble?: string | null;
+        };
         Span: {
             author: number;
             /** Format: int32 */
@@ -3764,6 +5111,8 @@ export interface components {
             alerts: components["schemas"]["Alert"][];
             /** @description The work that a complete copy knows of and waits for, in a sentence. Its bundles do not pass for whole meanwhile. */
             awaited?: string | null;
+            /** @description Whether some of them are sent nothing until a hub has said who has been removed. */
+            awaits_hubs?: boolean;
             /** @description What this copy holds back or waits for, because it lost a removal or was restored. */
             caveats?: string[];
             /** @description Whether the first copy is complete. Until it is, nothing can be signed. */
@@ -3801,6 +5150,8 @@ export interface components {
              * @description How many operations are saved.
              */
             operations: number;
+            /** @description The members whose Tideline is too old or too new for this one. */
+            other_programs?: components["schemas"]["OtherProgram"][];
             /** @description The peers with which it is being synced. */
             peers: components["schemas"]["Partner"][];
             review?: components["schemas"]["Review"] | null;
@@ -3833,6 +5184,26 @@ export interface components {
          * @enum {string}
          */
         StepKind: "vote" | "sync" | "confirm" | "repair" | "move";
+        /** @description Someone whose peer has called an office as a steward. */
+        Steward: {
+            /** @description Her key. */
+            key: string;
+            /** @description Her name on the office's list of staff. */
+            name: string;
+        };
+        /** @description Whether this peer is a steward, and whom it heeds. */
+        Stewardship: {
+            /** @description The keys of which any two can strike another. */
+            clerks: string[];
+            /** @description Whether its user is a clerk. */
+            is_clerk: boolean;
+            /** @description The keys of the offices that it uses. */
+            offices: string[];
+            /** @description Whether it revokes struck keys unasked, wherever its user is an admin. */
+            on: boolean;
+            /** @description The ids of the dossiers of which it tells them nothing. */
+            unlisted: string[];
+        };
         /** @description The user's word that a colleague is still a member. */
         StillAMember: {
             /** @description Their key, the start of it, or their name. */
@@ -3890,6 +5261,69 @@ export interface components {
             /** @description Their key, the start of it, or their name. */
             who: string;
         };
+        /** @description Proposes to replace a stretch of a document. */
+        Suggest: {
+            /**
+             * Format: int32
+             * @description Where the stretch starts.
+             */
+            at: number;
+            context?: components["schemas"]["Context"] | null;
+            /**
+             * Format: int32
+             * @description How long it is.
+             */
+            delete?: number;
+            /** @description The document's name or id. */
+            document: string;
+            formats?: components["schemas"]["Formats"] | null;
+            /** @description What is to take its place. */
+            insert?: string;
+            /** @description The `id` of one's own suggestion that this is a new wording of. */
+            rewords?: string | null;
+        };
+        /** @description A change that someone has proposed. */
+        Suggestion: {
+            /**
+             * Format: int32
+             * @description Its position in the present text.
+             */
+            at: number;
+            /** @description Who signed it. */
+            author: components["schemas"]["Person"];
+            /**
+             * Format: int32
+             * @description When it is said to have been written, in Unix seconds.
+             */
+            claimed_at_s: number;
+            /** @description The name that a file gave its author, if it was imported. Nothing proves that. */
+            claimed_author?: string | null;
+            /**
+             * Format: int32
+             * @description How many characters there it would delete.
+             */
+            delete: number;
+            /** @description The id of its document. */
+            document: string;
+            formats?: components["schemas"]["Formats"] | null;
+            /** @description Names it for life. That is the `op` of its first wording. */
+            id: string;
+            /** @description What it would insert. */
+            insert: string;
+            /** @description Whether the text has changed under it, so that it can only be rejected. */
+            is_outdated?: boolean;
+            /** @description Names its present wording, so that nobody answers another unseen. */
+            op: string;
+            /** @description How those read when it was made. */
+            was: string;
+        };
+        /** @description The suggestions that wait for an answer. */
+        Suggestions: {
+            /** @description They are by document, and in reading order. */
+            listed: components["schemas"]["Suggestion"][];
+            /** @description How many there are. */
+            total: number;
+        };
         /** @description A dossier at a glance. */
         Summary: {
             /** @description Whether the first copy is complete. */
@@ -3900,6 +5334,11 @@ export interface components {
             extract?: boolean;
             /** @description Its id. */
             id: string;
+            /**
+             * Format: int32
+             * @description How many people this peer treats as members.
+             */
+            members?: number;
             /** @description The id of the dossier that an admin says it has moved to. */
             moved_to?: string | null;
             /** @description Its name. */
@@ -3942,11 +5381,37 @@ export interface components {
             damage?: components["schemas"]["Damage"] | null;
             /** @description This peer's digest, unless it was not asked for. */
             digest?: string | null;
+            exhibits?: components["schemas"]["Leaving"] | null;
+            /** @description Whether some file has yet to be left at some hub, be it the user's or one that she has been asked for. */
+            has_files_due?: boolean;
             /**
              * Format: int32
              * @description How many requests it has made of the other since they connected.
              */
             rounds: number;
+        };
+        /** @description Some exhibits in numbers. */
+        Tally: {
+            /**
+             * Format: int64
+             * @description Their size.
+             */
+            bytes: number;
+            /**
+             * Format: int64
+             * @description The size of those.
+             */
+            bytes_here: number;
+            /**
+             * Format: int64
+             * @description How many they are.
+             */
+            files: number;
+            /**
+             * Format: int64
+             * @description How many are on this laptop.
+             */
+            files_here: number;
         };
         TextChange: {
             /** Format: int32 */
@@ -4047,6 +5512,8 @@ export interface components {
             version: string;
         };
         UnreadDocument: {
+            /** @description How many of this person's own suggestions colleagues have accepted, and how many rejected. */
+            answers: number[];
             /** @description Those whose work in it has begun to count. */
             authors: components["schemas"]["Person"][];
             /** @description Those who have deleted it. */
@@ -4065,8 +5532,12 @@ export interface components {
             name: string;
             /** @description The new or reworded comments and replies, with those that mention this person first. */
             remarks: components["schemas"]["UnreadRemark"][];
+            /** @description The new or reworded suggestions that still wait, as many as of the remarks. */
+            suggestions: components["schemas"]["Suggestion"][];
             /** @description How many more there are than can be listed. */
             unlisted_remarks: number;
+            /** @description How many more of those there are. */
+            unlisted_suggestions: number;
         };
         UnreadRemark: {
             /**
@@ -4078,6 +5549,19 @@ export interface components {
             id: string;
             mentions_you: boolean;
             text: string;
+        };
+        /** @description An exhibit or a dossier that was searched only in part, or not at all. */
+        Unsearched: {
+            /** @description The id of the dossier. */
+            dossier: string;
+            /** @description Its name. */
+            dossier_name: string;
+            /** @description The id of the exhibit, unless this is about the dossier itself. */
+            exhibit?: string | null;
+            /** @description Its name. */
+            name: string;
+            /** @description Why, in words that follow the name. */
+            reason: string;
         };
         /** @description A history in which every hash and signature is good. */
         Verified: {
@@ -4197,6 +5681,11 @@ export interface components {
             /** @description The name on them. */
             name: string;
         };
+        /**
+         * @description What a match is in.
+         * @enum {string}
+         */
+        Within: "title" | "document" | "comment" | "exhibit_name" | "exhibit";
         WordPart: {
             /** @description The key of whoever wrote it. */
             author: string;
@@ -4242,28 +5731,41 @@ export interface components {
 export type AcceptLoss = components['schemas']['AcceptLoss'];
 export type AcceptUnfinished = components['schemas']['AcceptUnfinished'];
 export type Acted = components['schemas']['Acted'];
+export type AdmitCard = components['schemas']['AdmitCard'];
 export type Alert = components['schemas']['Alert'];
+export type Answer = components['schemas']['Answer'];
+export type Answered = components['schemas']['Answered'];
 export type Approve = components['schemas']['Approve'];
 export type Approved = components['schemas']['Approved'];
 export type Assurance = components['schemas']['Assurance'];
 export type Attached = components['schemas']['Attached'];
+export type AttachedMany = components['schemas']['AttachedMany'];
 export type Attribute = components['schemas']['Attribute'];
+export type Audit = components['schemas']['Audit'];
+export type AuditedSeat = components['schemas']['AuditedSeat'];
+export type Autostart = components['schemas']['Autostart'];
 export type Await = components['schemas']['Await'];
 export type Awaited = components['schemas']['Awaited'];
+export type BackUpTo = components['schemas']['BackUpTo'];
+export type Backup = components['schemas']['Backup'];
 export type Basis = components['schemas']['Basis'];
 export type BasisStretch = components['schemas']['BasisStretch'];
+export type BecomeOffice = components['schemas']['BecomeOffice'];
+export type Branch = components['schemas']['Branch'];
 export type BundleRead = components['schemas']['BundleRead'];
 export type Card = components['schemas']['Card'];
 export type Challenge = components['schemas']['Challenge'];
 export type ChallengeAnswer = components['schemas']['ChallengeAnswer'];
 export type Change = components['schemas']['Change'];
 export type ChangeHubs = components['schemas']['ChangeHubs'];
+export type ChangeStewardship = components['schemas']['ChangeStewardship'];
 export type Character = components['schemas']['Character'];
 export type Charter = components['schemas']['Charter'];
 export type CharterFate = components['schemas']['CharterFate'];
 export type CharterMention = components['schemas']['CharterMention'];
 export type Charters = components['schemas']['Charters'];
 export type Choose = components['schemas']['Choose'];
+export type Claim = components['schemas']['Claim'];
 export type Collision = components['schemas']['Collision'];
 export type Collisions = components['schemas']['Collisions'];
 export type Commentary = components['schemas']['Commentary'];
@@ -4274,6 +5776,7 @@ export type Consent = components['schemas']['Consent'];
 export type Consequences = components['schemas']['Consequences'];
 export type Contact = components['schemas']['Contact'];
 export type Contacts = components['schemas']['Contacts'];
+export type Context = components['schemas']['Context'];
 export type Contribution = components['schemas']['Contribution'];
 export type Created = components['schemas']['Created'];
 export type Cursor = components['schemas']['Cursor'];
@@ -4282,9 +5785,15 @@ export type Decoded = components['schemas']['Decoded'];
 export type Deed = components['schemas']['Deed'];
 export type DeedKind = components['schemas']['DeedKind'];
 export type Destination = components['schemas']['Destination'];
+export type Device = components['schemas']['Device'];
+export type DeviceSetup = components['schemas']['DeviceSetup'];
+export type Devices = components['schemas']['Devices'];
 export type Dismissal = components['schemas']['Dismissal'];
 export type Document = components['schemas']['Document'];
 export type DocumentText = components['schemas']['DocumentText'];
+export type DossierNews = components['schemas']['DossierNews'];
+export type DossierOffer = components['schemas']['DossierOffer'];
+export type Draft = components['schemas']['Draft'];
 export type Droppable = components['schemas']['Droppable'];
 export type Edit = components['schemas']['Edit'];
 export type Effects = components['schemas']['Effects'];
@@ -4297,6 +5806,9 @@ export type Excluded = components['schemas']['Excluded'];
 export type ExcludedExhibit = components['schemas']['ExcludedExhibit'];
 export type Exhibit = components['schemas']['Exhibit'];
 export type ExhibitChange = components['schemas']['ExhibitChange'];
+export type ExhibitFolder = components['schemas']['ExhibitFolder'];
+export type ExhibitPart = components['schemas']['ExhibitPart'];
+export type ExhibitWords = components['schemas']['ExhibitWords'];
 export type Exhibits = components['schemas']['Exhibits'];
 export type ExhibitsRead = components['schemas']['ExhibitsRead'];
 export type Explanation = components['schemas']['Explanation'];
@@ -4305,7 +5817,10 @@ export type Extent = components['schemas']['Extent'];
 export type Fate = components['schemas']['Fate'];
 export type Fates = components['schemas']['Fates'];
 export type Fetched = components['schemas']['Fetched'];
+export type FetchedMany = components['schemas']['FetchedMany'];
 export type Filing = components['schemas']['Filing'];
+export type Finding = components['schemas']['Finding'];
+export type Findings = components['schemas']['Findings'];
 export type Fingerprint = components['schemas']['Fingerprint'];
 export type FolderFile = components['schemas']['FolderFile'];
 export type FolderImport = components['schemas']['FolderImport'];
@@ -4321,6 +5836,7 @@ export type Granted = components['schemas']['Granted'];
 export type Ground = components['schemas']['Ground'];
 export type HeldVersion = components['schemas']['HeldVersion'];
 export type Hit = components['schemas']['Hit'];
+export type HubCopy = components['schemas']['HubCopy'];
 export type HubStatus = components['schemas']['HubStatus'];
 export type Hubs = components['schemas']['Hubs'];
 export type Identity = components['schemas']['Identity'];
@@ -4333,18 +5849,31 @@ export type Invite = components['schemas']['Invite'];
 export type Invited = components['schemas']['Invited'];
 export type Isolation = components['schemas']['Isolation'];
 export type IsolationCause = components['schemas']['IsolationCause'];
+export type JoinAll = components['schemas']['JoinAll'];
 export type JoinRequest = components['schemas']['JoinRequest'];
 export type JoinRequests = components['schemas']['JoinRequests'];
+export type JoinedAll = components['schemas']['JoinedAll'];
+export type KeysOfPerson = components['schemas']['KeysOfPerson'];
 export type Kind = components['schemas']['Kind'];
 export type LackedRevocation = components['schemas']['LackedRevocation'];
 export type LastSeen = components['schemas']['LastSeen'];
 export type LaterEdits = components['schemas']['LaterEdits'];
+export type Leaving = components['schemas']['Leaving'];
+export type LeftOut = components['schemas']['LeftOut'];
 export type ListedExhibit = components['schemas']['ListedExhibit'];
 export type Listening = components['schemas']['Listening'];
 export type LogContent = components['schemas']['LogContent'];
 export type LogLine = components['schemas']['LogLine'];
+export type LoseDevice = components['schemas']['LoseDevice'];
+export type LostDevice = components['schemas']['LostDevice'];
+export type LostFrom = components['schemas']['LostFrom'];
 export type MarkRead = components['schemas']['MarkRead'];
+export type MarkedChange = components['schemas']['MarkedChange'];
+export type MarkedRemark = components['schemas']['MarkedRemark'];
+export type MarkedThread = components['schemas']['MarkedThread'];
+export type MarkedUp = components['schemas']['MarkedUp'];
 export type Marks = components['schemas']['Marks'];
+export type Markup = components['schemas']['Markup'];
 export type Means = components['schemas']['Means'];
 export type Members = components['schemas']['Members'];
 export type Misplacement = components['schemas']['Misplacement'];
@@ -4353,14 +5882,29 @@ export type Move = components['schemas']['Move'];
 export type MovePreview = components['schemas']['MovePreview'];
 export type Moved = components['schemas']['Moved'];
 export type NameWarning = components['schemas']['NameWarning'];
+export type NamedPlace = components['schemas']['NamedPlace'];
+export type NamedPlaces = components['schemas']['NamedPlaces'];
 export type NamedVersion = components['schemas']['NamedVersion'];
 export type Names = components['schemas']['Names'];
 export type Naming = components['schemas']['Naming'];
 export type NewDossier = components['schemas']['NewDossier'];
+export type Newcomer = components['schemas']['Newcomer'];
+export type News = components['schemas']['News'];
+export type NewsItem = components['schemas']['NewsItem'];
+export type NewsKind = components['schemas']['NewsKind'];
 export type NextStep = components['schemas']['NextStep'];
+export type NotJoined = components['schemas']['NotJoined'];
 export type Notice = components['schemas']['Notice'];
+export type Offboard = components['schemas']['Offboard'];
+export type Offboarded = components['schemas']['Offboarded'];
 export type Offer = components['schemas']['Offer'];
+export type OfferAnswer = components['schemas']['OfferAnswer'];
+export type Offers = components['schemas']['Offers'];
+export type OfficeOpened = components['schemas']['OfficeOpened'];
 export type Omissions = components['schemas']['Omissions'];
+export type Onboard = components['schemas']['Onboard'];
+export type Onboarded = components['schemas']['Onboarded'];
+export type OtherProgram = components['schemas']['OtherProgram'];
 export type OutdatedCopy = components['schemas']['OutdatedCopy'];
 export type Overruling = components['schemas']['Overruling'];
 export type OwnName = components['schemas']['OwnName'];
@@ -4375,6 +5919,9 @@ export type PastPicture = components['schemas']['PastPicture'];
 export type PeerProof = components['schemas']['PeerProof'];
 export type People = components['schemas']['People'];
 export type Person = components['schemas']['Person'];
+export type Place = components['schemas']['Place'];
+export type Placed = components['schemas']['Placed'];
+export type Places = components['schemas']['Places'];
 export type Position = components['schemas']['Position'];
 export type Problem = components['schemas']['Problem'];
 export type Profile = components['schemas']['Profile'];
@@ -4383,7 +5930,10 @@ export type Proposal = components['schemas']['Proposal'];
 export type Propose = components['schemas']['Propose'];
 export type Prospect = components['schemas']['Prospect'];
 export type Reach = components['schemas']['Reach'];
+export type Receipt = components['schemas']['Receipt'];
+export type Recover = components['schemas']['Recover'];
 export type RecoveryPhrase = components['schemas']['RecoveryPhrase'];
+export type Redlined = components['schemas']['Redlined'];
 export type Reformatted = components['schemas']['Reformatted'];
 export type Refreshed = components['schemas']['Refreshed'];
 export type Refuse = components['schemas']['Refuse'];
@@ -4395,30 +5945,42 @@ export type Repair = components['schemas']['Repair'];
 export type ReplaceKey = components['schemas']['ReplaceKey'];
 export type Reply = components['schemas']['Reply'];
 export type Request = components['schemas']['Request'];
+export type Restore = components['schemas']['Restore'];
 export type Restored = components['schemas']['Restored'];
 export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
 export type Run = components['schemas']['Run'];
 export type Seal = components['schemas']['Seal'];
+export type SeatState = components['schemas']['SeatState'];
+export type Selection = components['schemas']['Selection'];
+export type SetUpDevices = components['schemas']['SetUpDevices'];
 export type Settled = components['schemas']['Settled'];
 export type Settlement = components['schemas']['Settlement'];
 export type Signed = components['schemas']['Signed'];
+export type Skipped = components['schemas']['Skipped'];
+export type Source = components['schemas']['Source'];
 export type Span = components['schemas']['Span'];
 export type Standing = components['schemas']['Standing'];
 export type Status = components['schemas']['Status'];
 export type Steering = components['schemas']['Steering'];
 export type Step = components['schemas']['Step'];
 export type StepKind = components['schemas']['StepKind'];
+export type Steward = components['schemas']['Steward'];
+export type Stewardship = components['schemas']['Stewardship'];
 export type StillAMember = components['schemas']['StillAMember'];
 export type Stint = components['schemas']['Stint'];
 export type StrandedKind = components['schemas']['StrandedKind'];
 export type StrandedPassage = components['schemas']['StrandedPassage'];
 export type Subject = components['schemas']['Subject'];
+export type Suggest = components['schemas']['Suggest'];
+export type Suggestion = components['schemas']['Suggestion'];
+export type Suggestions = components['schemas']['Suggestions'];
 export type Summary = components['schemas']['Summary'];
 export type SyncState = components['schemas']['SyncState'];
 export type SyncWith = components['schemas']['SyncWith'];
 export type Synced = components['schemas']['Synced'];
+export type Tally = components['schemas']['Tally'];
 export type TextChange = components['schemas']['TextChange'];
 export type Thread = components['schemas']['Thread'];
 export type Tips = components['schemas']['Tips'];
@@ -4431,6 +5993,7 @@ export type UnorderedAct = components['schemas']['UnorderedAct'];
 export type Unread = components['schemas']['Unread'];
 export type UnreadDocument = components['schemas']['UnreadDocument'];
 export type UnreadRemark = components['schemas']['UnreadRemark'];
+export type Unsearched = components['schemas']['Unsearched'];
 export type Verified = components['schemas']['Verified'];
 export type Version = components['schemas']['Version'];
 export type Versioning = components['schemas']['Versioning'];
@@ -4439,12 +6002,285 @@ export type VoteOut = components['schemas']['VoteOut'];
 export type Vouched = components['schemas']['Vouched'];
 export type Whereabouts = components['schemas']['Whereabouts'];
 export type Withdraw = components['schemas']['Withdraw'];
+export type Within = components['schemas']['Within'];
 export type WordPart = components['schemas']['WordPart'];
 export type Wording = components['schemas']['Wording'];
 export type Work = components['schemas']['Work'];
 export type WritingAnyway = components['schemas']['WritingAnyway'];
 export type $defs = Record<string, never>;
 export interface operations {
+    audit: {
+        parameters: {
+            query?: {
+                /** @description A name, or a whole key. By default, everyone's. */
+                who?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Audit"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    audit_sheet: {
+        parameters: {
+            query?: {
+                /** @description A name, or a whole key. By default, everyone's. */
+                who?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/csv": string;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    autostart: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Autostart"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    set_autostart: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Autostart"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Autostart"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    backup_status: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Backup"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    back_up_to: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["BackUpTo"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Backup"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    back_up_now: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Backup"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    places: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Place"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Places"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    restore_backup: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Restore"];
+            };
+        };
+        responses: {
+            204: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     list_damage: {
         parameters: {
             query?: never;
@@ -4492,6 +6328,130 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Decoded"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    devices: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Devices"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    admit_card: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["AdmitCard"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Onboarded"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    lose_device: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["LoseDevice"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["LostDevice"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    set_up_devices: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["SetUpDevices"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["DeviceSetup"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -4599,6 +6559,40 @@ export interface operations {
             };
         };
     };
+    answer: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Answer"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Answered"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     approve: {
         parameters: {
             query?: never;
@@ -4657,6 +6651,40 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Attached"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    attach_many: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: {
+            content: {
+                "application/octet-stream": unknown;
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["AttachedMany"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -4964,6 +6992,8 @@ export interface operations {
             query?: {
                 /** @description The id of the one document whose collisions are wanted. */
                 document?: string;
+                /** @description Whether a few are enough, as for a warning, if there are too many to list them all. They then have no wordings. */
+                brief?: boolean;
                 /** @description An earlier version, which is replayed to find them. They cannot be chosen. */
                 version?: string;
             };
@@ -5257,6 +7287,40 @@ export interface operations {
             };
         };
     };
+    draft: {
+        parameters: {
+            query?: {
+                /** @description The `basis` of an earlier draft. By default, the draft is of the present. */
+                basis?: string;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+                document: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Draft"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     edit: {
         parameters: {
             query?: never;
@@ -5422,6 +7486,49 @@ export interface operations {
             };
         };
     };
+    exhibit_tree: {
+        parameters: {
+            query?: {
+                /** @description The path of a folder, with its last slash. By default, the top. */
+                folder?: string;
+                /** @description Lists no folders, but every file within whose path has all these words, whatever their case and accents. */
+                filter?: string;
+                /** @description Lists no folders, but the deleted exhibits in place of the others. */
+                deleted?: boolean;
+                /** @description Lists only the exhibit with this id or name, deleted or not. */
+                exhibit?: string;
+                /** @description At most so many folders and so many files, shared out among their authors. By default, 200. */
+                limit?: number;
+                /** @description Whether to ask the connected members first which of the files they hold. */
+                ask?: boolean;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Branch"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     exhibits: {
         parameters: {
             query?: {
@@ -5493,7 +7600,12 @@ export interface operations {
     };
     exhibit_content: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The first. By default, the start. */
+                from?: number;
+                /** @description The one after the last. By default, the end. */
+                to?: number;
+            };
             header?: never;
             path: {
                 dossier: string;
@@ -5540,6 +7652,76 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Fetched"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    exhibit_words: {
+        parameters: {
+            query?: {
+                /** @description A place in them, as a search or an earlier answer gives it. By default, the start. */
+                at?: number;
+                /** @description The length of the match that is there, if one is to be marked. */
+                length?: number;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+                exhibit: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ExhibitWords"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    fetch_exhibits: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Selection"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FetchedMany"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -6054,6 +8236,66 @@ export interface operations {
             };
         };
     };
+    leaving: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Leaving"] | null;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    leave_exhibits: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Leaving"] | null;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     live: {
         parameters: {
             query?: never;
@@ -6106,6 +8348,40 @@ export interface operations {
                 };
                 content: {
                     "application/jsonl": components["schemas"]["LogLine"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    mark_up: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Markup"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["MarkedUp"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -6568,6 +8844,39 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Acted"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    redlined: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+                document: string;
+                from: string;
+                to: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Redlined"][];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -7105,6 +9414,75 @@ export interface operations {
                 };
                 content: {
                     "application/json": string;
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    suggestions: {
+        parameters: {
+            query?: {
+                /** @description The name or the id of one document. */
+                document?: string;
+                /** @description At most so many, shared out among their authors. By default, all. */
+                limit?: number;
+            };
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Suggestions"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    suggest: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                dossier: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Suggest"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signed"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -7950,6 +10328,38 @@ export interface operations {
             };
         };
     };
+    join_all: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["JoinAll"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["JoinedAll"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     contacts: {
         parameters: {
             query?: never;
@@ -8010,6 +10420,224 @@ export interface operations {
             };
         };
     };
+    news: {
+        parameters: {
+            query?: {
+                /**
+                 * @description `true` answers at once, and has whatever is out of date made ready for the next request. By
+                 *     default the answer waits for that.
+                 */
+                at_once?: boolean;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["News"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    offboard: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Offboard"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Offboarded"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    offers: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Offers"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    answer_offers: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["OfferAnswer"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["JoinedAll"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    ask_sources: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Offers"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    become_office: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["BecomeOffice"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["OfficeOpened"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    onboard: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Onboard"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Onboarded"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     pass: {
         parameters: {
             query?: never;
@@ -8025,6 +10653,99 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Pass"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    named_places: {
+        parameters: {
+            query?: {
+                /** @description Each must be in the name, or in that of its dossier. */
+                words?: string;
+                /** @description The id of the dossier whose places come first. With no words, only those are given. */
+                near?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["NamedPlaces"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    hub_pool: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Hubs"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    change_hub_pool: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ChangeHubs"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Hubs"];
                 };
             };
             /** @description Why it failed, and what to try */
@@ -8131,6 +10852,36 @@ export interface operations {
                 content: {
                     "application/json": components["schemas"]["PeerProof"];
                 };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    recover: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Recover"];
+            };
+        };
+        responses: {
+            204: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
             };
             /** @description Why it failed, and what to try */
             default: {
@@ -8254,6 +11005,106 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Identity"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    search_all: {
+        parameters: {
+            query: {
+                /** @description All of them must be in one document, comment or exhibit, and those in quotation marks must be together. */
+                words: string;
+                /** @description The one dossier to search. By default, all. */
+                dossier?: string;
+                /** @description At most so many results are given, and so many of what was not searched. By default, a million. */
+                limit?: number;
+                /**
+                 * @description `true` answers at once, and has whatever is out of date made ready for the next request. By
+                 *     default the answer waits for that.
+                 */
+                at_once?: boolean;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Findings"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    stewardship: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Stewardship"];
+                };
+            };
+            /** @description Why it failed, and what to try */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    change_stewardship: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ChangeStewardship"];
+            };
+        };
+        responses: {
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Stewardship"];
                 };
             };
             /** @description Why it failed, and what to try */

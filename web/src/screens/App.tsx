@@ -5,9 +5,12 @@ import { useAnswer } from "../parts/hooks";
 import { enter, enterByAddress, get, Problem } from "../peer/client";
 import { route } from "../route";
 import { rescueElsewhere } from "../text/rescue";
-import { Home, Welcome } from "./Home";
+import { Home } from "./Home";
 import { Unlock } from "./Sealing";
+import { SearchEverywhere } from "./Search";
 import { Shell } from "./Shell";
+import { Welcome } from "./Welcome";
+import { listenForSwitcher } from "./Switcher";
 
 export function App() {
   const [visits, setVisits] = useState(0);
@@ -21,6 +24,7 @@ export function App() {
   );
   const isIn = typeof me === "object";
   useEffect(() => (isIn ? rescueElsewhere(dossier) : undefined), [isIn, dossier]);
+  useEffect(() => (isIn ? listenForSwitcher() : undefined), [isIn]);
   if (failure) {
     return (
       <main class="front">
@@ -39,6 +43,8 @@ export function App() {
     <>
       {dossier ? (
         <Shell key={dossier} id={dossier} me={me.key} />
+      ) : route.value.page === "search" ? (
+        <SearchEverywhere />
       ) : me.name ? (
         <Home me={me} changed={again} />
       ) : (

@@ -35,6 +35,16 @@ export function WorkWaiting({ dossier }: Within) {
   ) : null;
 }
 
+/** A colleague's Tideline is too new for this one, which the user alone can mend. */
+export function MustUpgrade({ dossier }: Within) {
+  const newer = dossier.status.value?.other_programs?.find((it) => it.is_newer);
+  return newer ? (
+    <section class="banner" aria-label="Tideline needs upgrading">
+      <p role="status">{newer.message}</p>
+    </section>
+  ) : null;
+}
+
 export function Attention({ dossier, alert }: Within & { alert: Alert }) {
   if (hasBanner(alert)) return null;
   const charter = alert.step?.charter;

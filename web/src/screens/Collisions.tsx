@@ -208,6 +208,8 @@ function causeOf({ follows_exclusion, follows_move, misplacement, elsewhere }: C
     return "A blank line may be missing here, or left over. Lines were added or deleted beside an edit that is now excluded, or on two computers at once.";
   if (misplacement === "orphaned_text")
     return "Words were added to a paragraph or a footnote while someone deleted it, and have landed in this one.";
+  if (misplacement === "opposite_answers")
+    return "A suggestion was accepted on one computer and rejected on another. The text has it for now.";
   if (misplacement === "imported_formats")
     return "It was changed in a file, which shows no striking, footnotes or comments. Check that those are on the right words.";
   if (misplacement)

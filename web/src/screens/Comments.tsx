@@ -2,7 +2,7 @@ import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import { Abridged } from "../parts/Abridged";
 import { Failure, type Fields, Form } from "../parts/Form";
 import { useAction } from "../parts/hooks";
-import { Name } from "../parts/Name";
+import { Signature } from "../parts/Name";
 import type { Thread } from "../peer/types";
 import { forBox } from "../text/unseen";
 import { route } from "../route";
@@ -24,33 +24,14 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
       .filter((thread) => isPutAway(thread) === putAway)
       .map((thread) => <Card key={thread.id} dossier={dossier} editor={editor} thread={thread} />);
   const [open, resolved, subject] = [cards(false), cards(true), editor.subject.value];
-  const panel = useRef<HTMLElement>(null);
-  useLayoutEffect(() => {
-    // With nothing selected there is no box, but the comment must not be typed into the text.
-    if (subject !== null)
-      (panel.current!.querySelector<HTMLElement>(".subject textarea") ?? panel.current!).focus();
-  }, [editor.commentsBegun.value]);
   return (
-    <aside ref={panel} class="comments" aria-label="Comments" tabindex={-1}>
-      {subject ? (
-        <div class="thread current subject">
-          <blockquote dir="auto">{shorten(subject, 120)}</blockquote>
-          <Remark
-            dossier={dossier}
-            label="Comment"
-            draft={document}
-            say={({ text }) => editor.comment(text)}
-            cancelled={() => editor.endComment()}
-          />
-        </div>
-      ) : (
-        dossier.canEdit.value && (
-          <button title="Ctrl+Alt+M" onClick={() => editor.beginComment()}>
-            Comment on the selection
-          </button>
-        )
+    <aside class="comments" aria-label="Comments">
+      {!subject && dossier.canEdit.value && (
+        <button title="Ctrl+Alt+M" onClick={() => editor.beginComment()}>
+          Comment on the selection
+        </button>
       )}
-      {subject === "" && <Failure message="First select some text in the document." />}
+      {subject !== null && <NewComment dossier={dossier} editor={editor} />}
       {open}
       {!open.length && !subject && <p class="soft">No open comments.</p>}
       {resolved.length > 0 && (
@@ -63,12 +44,37 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
   );
 }
 
+/** The box for a comment that has been begun. */
+export function NewComment({ dossier, editor }: AtDesk) {
+  const [subject, card] = [editor.subject.value, useRef<HTMLDivElement>(null)];
+  useLayoutEffect(() => {
+    // With nothing selected there is no box, but the comment must not be typed into the text.
+    (card.current!.querySelector("textarea") ?? card.current!).focus({ preventScroll: true });
+  }, [editor.commentsBegun.value]);
+  return subject ? (
+    <div ref={card} class="thread current subject">
+      <blockquote dir="auto">{shorten(subject, 120)}</blockquote>
+      <Remark
+        dossier={dossier}
+        label="Comment"
+        draft={editor.document}
+        say={({ text }) => editor.comment(text)}
+        cancelled={() => editor.endComment()}
+      />
+    </div>
+  ) : (
+    <div ref={card} tabindex={-1} onBlur={() => editor.subject.peek() || editor.endComment()}>
+      <Failure message="First select some text in the document." />
+    </div>
+  );
+}
+
 /** Whether the address leads to one of a thread's remarks. */
 function isSought({ remarks }: Thread): boolean {
   return remarks.some(({ id }) => id === route.value.remark);
 }
 
-function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
+export function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
   const { failure, run } = useAction();
   const reply = ({ text }: Fields) =>
     dossier.post("comments", { reply: { thread: thread.id, text } });
@@ -123,13 +129,13 @@ function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] 
   const isOpen = draftOf(draft) !== undefined;
   return (
     <div class="remark">
-      <Name person={author} />{" "}
+      <Signature signer={author} claimed={remark.claimed_author} />{" "}
       <small>
         {claimedTime(claimed_at_s)}
         {may_be_earlier && " or earlier"}
         {is_reworded && " · edited"}
       </small>
-      {author.key === dossier.me && dossier.canEdit.value && !isOpen && (
+      {author.key === dossier.me && !remark.claimed_author && dossier.canEdit.value && !isOpen && (
         <button class="quiet" onClick={() => keepDraft(draft, forBox(text))}>
           Edit
         </button>

@@ -15,6 +15,7 @@ import { Comments } from "./Comments";
 import { FileMenu, tellOfOmissions } from "./FileMenu";
 import { Gone } from "./Filing";
 import { FormatBar } from "./FormatBar";
+import { Margin } from "./Margin";
 import { Outline } from "./Outline";
 import type { Within } from "./Shell";
 import { Stranded } from "./Stranded";
@@ -28,13 +29,19 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const [editor, setEditor] = useState<Editor | null>(null);
   const isOpen = editor?.isOpen.value;
   const showsAuthors = !!editor?.showsAuthors.value;
-  // There is room beside the text for one panel. Unless another is chosen, it is that of any collisions.
-  const [panel, setPanel] = useState<"outline" | "comments" | null>(null);
+  // There is room beside the text for one panel. Unless another is chosen, it is that of any collisions,
+  // or else the margin.
+  const [panel, setPanel] = useState<"outline" | "comments" | "margin" | null>(null);
   const [showsOutline, showsComments] = [panel === "outline", panel === "comments"];
   const document = dossier.document(id);
   const isGone = dossier.documents.value?.every((listed) => listed.id !== id);
   const open = dossier.threads.value.filter((thread) => thread.document === id && !thread.resolved);
   const collisions = useCollisions(dossier, id, !!editor?.company.value.length);
+
+  const suggested = (isOpen && editor.suggester!.total.value) || 0;
+  const isCommenting = !!isOpen && editor.subject.value !== null;
+  const hasNotes = open.length > 0 || suggested > 0 || isCommenting;
+  const showsMargin = hasNotes && (panel ? panel === "margin" : !collisions.total);
 
   useLayoutEffect(() => {
     const parent = sheet.current!;
@@ -55,7 +62,11 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const { at, length = 0 } = route.value;
   useEffect(() => void (at !== undefined && editor?.reveal(at, length)), [route.value, isOpen]);
   const commentsBegun = editor?.commentsBegun.value;
-  useLayoutEffect(() => void (commentsBegun && setPanel("comments")), [commentsBegun]);
+  useLayoutEffect(
+    () => void (commentsBegun && !showsComments && setPanel("margin")),
+    [commentsBegun],
+  );
+  useEffect(() => void (panel === "margin" && !hasNotes && setPanel(null)), [hasNotes]);
   useEffect(() => void (route.value.remark && setPanel("comments")), [route.value]);
 
   return (
@@ -69,6 +80,11 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           {panel && collisions.total > 0 && (
             <button class="quiet" onClick={() => setPanel(null)}>
               Collisions <span class="badge warning">{collisions.total}</span>
+            </button>
+          )}
+          {suggested > 0 && !showsMargin && (
+            <button class="quiet" onClick={() => setPanel("margin")}>
+              Suggestions <span class="badge">{suggested}</span>
             </button>
           )}
           <button
@@ -123,6 +139,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
         {editor && !panel && collisions.total > 0 && (
           <Collisions dossier={dossier} surface={editor} {...collisions} />
         )}
+        {isOpen && showsMargin && <Margin dossier={dossier} editor={editor} />}
         {editor && showsComments && <Comments dossier={dossier} editor={editor} document={id} />}
       </div>
       {editor && (document || !isGone) && <Truth dossier={dossier} editor={editor} />}
@@ -170,6 +187,15 @@ function Truth({ dossier, editor }: AtDesk) {
 
 function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   const [obstacle, latest] = [editor.writer.obstacle.value, editor.latest.value];
+  const drafts = editor.isOpen.value ? editor.suggester!.drafts : undefined;
+  if (drafts?.obstacle.value && !editor.writer.unsaved.value) {
+    const fate = drafts.isKept.value ? "but kept in this browser" : "so leave this window open";
+    const { message } = drafts.obstacle.value;
+    return [
+      "unsaved",
+      `${count(drafts.unsaved.value, "suggestion")} not saved, ${fate}. ${message}`,
+    ];
+  }
   if (obstacle) {
     const { unsaved, kept, lacksRoom } = editor.writer;
     // An edit is said to be kept only once it is.
@@ -185,7 +211,7 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
     return ["unsaved", `${count(edits, "edit")} not saved, ${fate}. ${cause}`];
   }
   if (!editor.isOpen.value || !dossier.status.value) return ["waiting", "Opening…"];
-  if (editor.writer.isSaving.value) return ["waiting", "Saving…"];
+  if (editor.writer.isSaving.value || drafts?.unsaved.value) return ["waiting", "Saving…"];
   if (strandedIn(editor.document).length)
     return ["unsaved", "Some of your typing is not saved. It is shown above the text."];
   if (dossier.isRemoved.value) return ["waiting", "Your copy stops here"];

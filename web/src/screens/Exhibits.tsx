@@ -1,109 +1,149 @@
 // The dossier's files: which there are, where each one is, and a look at one.
 
+import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
+import { addFolder } from "../exhibits/AddingFolder";
 import { addExhibits } from "../exhibits/Attaching";
-import { contentOf, PREVIEW_BYTES, sizeOf } from "../exhibits/files";
+import { contentOf, PREVIEW_BYTES, sizeOf, typeOfHeld } from "../exhibits/files";
 import { Preview } from "../exhibits/Preview";
+import { LeftAtHub } from "../exhibits/LeftAtHub";
+import { Rows, Subtree, useBranch } from "../exhibits/Tree";
 import { download } from "../export/download";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Failure, Field, type Fields, Form } from "../parts/Form";
-import { useAction, useAnswer, useTicks } from "../parts/hooks";
+import { useAction, useAnswer } from "../parts/hooks";
 import { Menu } from "../parts/Menu";
 import { Name } from "../parts/Name";
 import type { Dossier } from "../peer/dossier";
-import type { Exhibit } from "../peer/types";
-import { route } from "../route";
-import { count, listOf, nameOf, naturally } from "../words";
+import type { Branch, Exhibit, HubCopy } from "../peer/types";
+import { count, listOf, nameOf } from "../words";
 import type { Within } from "./Shell";
-
-/** How often the list is read again, for the progress of a fetch. */
-const READ_MS = 700;
-/** How often colleagues are asked which exhibits they hold. */
-const ASK_MS = 10_000;
-/** A flood of exhibits must not freeze the page. The peer shares these among authors. */
-const LISTED_AT_FIRST = 1000;
 
 type OfExhibit = Within & { exhibit: Exhibit };
 
 /** The list, or the one exhibit with this `id`. */
 export function Exhibits({ dossier, id }: Within & { id?: string }) {
-  const [limit, setLimit] = useState(LISTED_AT_FIRST);
-  useAnswer(() => dossier.get("exhibits", { limit, ask: true }), [useTicks(ASK_MS)]);
-  const { value, failure } = useAnswer(
-    () => dossier.get("exhibits", { limit: id ? undefined : limit }),
-    [useTicks(READ_MS), id, limit],
-  );
+  const [filter, setFilter] = useState("");
+  const list = <List dossier={dossier} filter={filter} setFilter={setFilter} isMissing={!!id} />;
+  return id ? <Chosen key={id} dossier={dossier} id={id} otherwise={list} /> : list;
+}
+
+function Chosen({ dossier, id, otherwise }: Within & { id: string; otherwise: JSX.Element }) {
+  const { value, failure } = useBranch(dossier, { exhibit: id });
   const chosen = value?.exhibits.find((exhibit) => exhibit.id === id);
-  if (chosen) return <OneExhibit key={id} dossier={dossier} exhibit={chosen} />;
-  const all = [...(value?.exhibits ?? [])].sort((a, b) => naturally(a.name, b.name));
-  const [listed, deleted] = [false, true].map((is) => all.filter(({ deleted }) => deleted === is));
+  if (chosen) return <OneExhibit dossier={dossier} exhibit={chosen} />;
+  return value ? (
+    otherwise
+  ) : (
+    <div class="page">
+      <Failure message={failure} />
+    </div>
+  );
+}
+
+type Filtering = { filter: string; setFilter(filter: string): void; isMissing: boolean };
+
+function List({ dossier, filter, setFilter, isMissing }: Within & Filtering) {
+  const { value, failure, showMore } = useBranch(dossier, {});
+  const [showsDeleted, setShowsDeleted] = useState(false);
+  const row = (exhibit: Exhibit, name: string) => (
+    <>
+      <div>
+        <a href={dossier.link("exhibits", { document: exhibit.id })}>
+          <bdi>{name}</bdi>
+        </a>
+        <Particulars dossier={dossier} exhibit={exhibit} />
+      </div>
+      <Choices dossier={dossier} exhibit={exhibit} />
+    </>
+  );
   return (
     <div class="page">
       <header>
         <h1>Exhibits</h1>
         {dossier.canEdit.value && (
-          <button class="primary" onClick={() => addExhibits(dossier)}>
-            Add files…
-          </button>
+          <div class="buttons">
+            <button onClick={() => addFolder(dossier)}>Add a folder…</button>
+            <button class="primary" onClick={() => addExhibits(dossier)}>
+              Add files…
+            </button>
+          </div>
         )}
       </header>
       <Failure message={failure} />
-      {id && value && <p role="status">That exhibit has not arrived yet, or no longer counts.</p>}
-      {value && !listed.length && (
+      {isMissing && <p role="status">That exhibit has not arrived yet, or no longer counts.</p>}
+      <LeftAtHub dossier={dossier} />
+      {value?.total.files === 0 && (
         <p class="lead">PDFs, photographs and any other files that belong with the documents.</p>
       )}
-      <Rows dossier={dossier} exhibits={listed} label="Exhibits" />
-      {all.length >= limit && <button onClick={() => setLimit(3 * limit)}>Show more</button>}
-      {value && (
-        <KeepAll
-          dossier={dossier}
-          isOn={value.keeps_all}
-          exhibits={listed}
-          isPartial={all.length >= limit}
+      {(filter || (value?.total.files ?? 0) > 1) && (
+        <input
+          type="search"
+          aria-label="Filter by name or folder"
+          placeholder="Filter by name or folder"
+          value={filter}
+          onInput={({ currentTarget }) => setFilter(currentTarget.value)}
         />
       )}
-      {deleted.length > 0 && (
-        <details>
-          <summary>{deleted.length} deleted</summary>
-          <Rows dossier={dossier} exhibits={deleted} label="Deleted exhibits" />
+      {filter.trim() ? (
+        <Subtree dossier={dossier} row={row} part={{ filter }} label="Exhibits that match" />
+      ) : (
+        value && (
+          <Rows dossier={dossier} row={row} branch={value} label="Exhibits" showMore={showMore} />
+        )
+      )}
+      {value && <KeepAll dossier={dossier} top={value} />}
+      {!!value?.deleted && (
+        <details
+          onToggle={({ currentTarget }) => setShowsDeleted(currentTarget.open)}
+          open={showsDeleted}
+        >
+          <summary>{value.deleted} deleted</summary>
+          {showsDeleted && (
+            <Subtree
+              dossier={dossier}
+              row={row}
+              part={{ deleted: true, filter }}
+              label="Deleted exhibits"
+            />
+          )}
         </details>
       )}
     </div>
   );
 }
 
-function Rows({ dossier, exhibits, label }: Within & { exhibits: Exhibit[]; label: string }) {
-  return (
-    <ul class="rows" aria-label={label}>
-      {exhibits.map((exhibit) => (
-        <li key={exhibit.id}>
-          <div>
-            <a href={dossier.link("exhibits", { document: exhibit.id })}>
-              <bdi>{exhibit.name}</bdi>
-            </a>
-            <Particulars exhibit={exhibit} />
-          </div>
-          <Choices dossier={dossier} exhibit={exhibit} />
-        </li>
-      ))}
-    </ul>
-  );
-}
+const AT_HUB: Record<HubCopy, string> = {
+  left: "Left at a hub. ",
+  offered: "A hub says that it has it. ",
+  unconfirmed: "It had reached a hub. ",
+  due: "It has yet to reach a hub. ",
+};
 
-function Particulars({ exhibit }: { exhibit: Exhibit }) {
+function Particulars({ dossier, exhibit }: Within & { exhibit: Exhibit }) {
   const { bytes, attached_by, here, holders, at_risk, deleted, damaged, fetched_bytes } = exhibit;
   const places = [...(here ? ["this laptop"] : []), ...holders.map((it) => `${nameOf(it)}’s`)];
   const whereabouts = places.length
     ? `On ${listOf(places)}${here ? "" : places.length > 1 ? " laptops" : " laptop"}.`
-    : "Not on this laptop, and nobody has said that they have it.";
+    : exhibit.at_hub
+      ? "Not on this laptop."
+      : "Not on this laptop, and nobody has said that they have it.";
+  const peers = dossier.status.value?.peers ?? [];
+  const away = holders.filter(({ key }) => !peers.some(({ person }) => person.key === key));
   return (
     <>
       <small>
         {sizeOf(bytes)}, from <Name person={attached_by} />. {whereabouts}{" "}
+        {exhibit.at_hub && AT_HUB[exhibit.at_hub]}
+        {away.length > 0 && `${listOf(away.map(nameOf))} may have freed it since last connected. `}
         {exhibit.has_lookalike && <span class="badge warning">Its name looks like another’s</span>}
         {damaged && <span class="badge warning">Damaged on this laptop</span>}
         {at_risk && !deleted && places.length > 0 && (
-          <span class="badge warning">No other copy is known</span>
+          <span class="badge warning">
+            {exhibit.at_hub === "left"
+              ? "No other lasting copy is known"
+              : "No other copy is known"}
+          </span>
         )}
       </small>
       {!here && typeof fetched_bytes === "number" && (
@@ -113,26 +153,26 @@ function Particulars({ exhibit }: { exhibit: Exhibit }) {
   );
 }
 
-function KeepAll({
-  dossier,
-  isOn,
-  exhibits,
-  isPartial,
-}: Within & { isOn: boolean; exhibits: Exhibit[]; isPartial: boolean }) {
+function KeepAll({ dossier, top }: Within & { top: Branch }) {
+  const { keeps_all: isOn, exhibits, total } = top;
   const { failure, run } = useAction();
   const [isChecked, setChecked] = useState(isOn);
   useEffect(() => setChecked(isOn), [isOn, failure]);
-  const missing = exhibits.reduce((sum, { here, bytes }) => sum + (here ? 0 : bytes), 0);
-  const absent = exhibits.filter(({ here }) => !here);
-  const total = exhibits.reduce((sum, { bytes }) => sum + bytes, 0);
-  const fetched = absent.reduce((sum, it) => sum + (it.fetched_bytes ?? 0), total - missing);
+  const [missing, absent] = [total.bytes - total.bytes_here, exhibits.filter(({ here }) => !here)];
+  const fetched = absent.reduce((sum, it) => sum + (it.fetched_bytes ?? 0), total.bytes_here);
   const connected = new Set(dossier.status.value?.peers.map(({ person }) => person.key));
-  const isArriving =
-    connected.size > 0 &&
-    absent.some((it) => it.fetched_bytes || it.holders.some(({ key }) => connected.has(key)));
-  const progress = !absent.length
-    ? `All ${isPartial ? "of those listed are" : "are"} here.`
-    : `${exhibits.length - absent.length} of ${count(exhibits.length, "file")} here. ${isArriving ? "The rest are being fetched." : "Nothing is arriving, since nobody who has the rest is connected."}`;
+  const isAtHand = ({ at_hub, fetched_bytes, holders }: Exhibit) =>
+    at_hub === "offered" ||
+    (connected.size > 0 && (fetched_bytes || holders.some(({ key }) => connected.has(key))));
+  const prospect = absent.some(isAtHand)
+    ? "The rest are being fetched."
+    : absent.length < total.files - total.files_here
+      ? "The rest are fetched whenever a colleague or a hub has them."
+      : "Nothing is arriving, since nobody who has the rest is connected.";
+  const isWhole = total.files_here === total.files;
+  const progress = isWhole
+    ? "All are here."
+    : `${total.files_here.toLocaleString("en")} of ${count(total.files, "file")} here. ${prospect}`;
   function choose(keep_all: boolean) {
     setChecked(keep_all);
     run(() => dossier.post("exhibits", { keep_all }));
@@ -142,18 +182,12 @@ function KeepAll({
       <label>
         <input type="checkbox" checked={isChecked} onChange={() => choose(!isChecked)} /> Keep all
         of this dossier’s files on this laptop, for use offline
-        {missing > 0 && (
-          <span class="soft">
-            {" "}
-            ({isPartial && "at least "}
-            {sizeOf(missing)} more)
-          </span>
-        )}
+        {missing > 0 && <span class="soft"> ({sizeOf(missing)} more)</span>}
       </label>
-      {isOn && exhibits.length > 0 && (
+      {isOn && total.files > 0 && (
         <p class="soft">
           {progress}{" "}
-          {absent.length > 0 && <progress aria-label="Kept so far" value={fetched} max={total} />}
+          {!isWhole && <progress aria-label="Kept so far" value={fetched} max={total.bytes} />}
         </p>
       )}
       <Failure message={failure} />
@@ -163,13 +197,18 @@ function KeepAll({
 
 function OneExhibit({ dossier, exhibit }: OfExhibit) {
   const { id, name, bytes, here, deleted } = exhibit;
-  const isShown = bytes <= PREVIEW_BYTES;
   const [attempt, setAttempt] = useState(0);
-  const shown = useAnswer(async () => (isShown ? contentOf(dossier, id) : undefined), [attempt]);
+  const isShown = here || bytes <= PREVIEW_BYTES || attempt > 0;
+  const shown = useAnswer(async () => {
+    if (!isShown) return;
+    // Fetching also checks every byte, which for a large file is left until a part is read.
+    if (!here || bytes <= PREVIEW_BYTES || attempt > 0)
+      await dossier.post("exhibits/{exhibit}/fetch", undefined, { exhibit: id });
+    return typeOfHeld(dossier, id);
+  }, [attempt, isShown]);
   const { isBusy, failure, run } = useAction();
-  const fetch = () => dossier.post("exhibits/{exhibit}/fetch", undefined, { exhibit: id });
   const hasFailed = !!shown.failure && !shown.isStale;
-  const save = async () => download(name, shown.value ?? (await contentOf(dossier, id)));
+  const save = async () => download(name, await contentOf(dossier, id));
   return (
     <div class="page exhibit">
       <a href={dossier.link("exhibits")}>‹ All exhibits</a>
@@ -182,7 +221,10 @@ function OneExhibit({ dossier, exhibit }: OfExhibit) {
       <div>
         {deleted && <p>This exhibit has been deleted.</p>}
         {/* The list is slow to drop the bar of a fetch that has failed, which would then move the buttons. */}
-        <Particulars exhibit={hasFailed ? { ...exhibit, fetched_bytes: undefined } : exhibit} />
+        <Particulars
+          dossier={dossier}
+          exhibit={hasFailed ? { ...exhibit, fetched_bytes: undefined } : exhibit}
+        />
       </div>
       <Failure message={failure || (shown.isStale ? "" : shown.failure)} />
       <div class="buttons start">
@@ -190,15 +232,11 @@ function OneExhibit({ dossier, exhibit }: OfExhibit) {
           Save a copy
         </button>
         {hasFailed && <button onClick={() => setAttempt(attempt + 1)}>Try again</button>}
-        {!isShown && !here && (
-          <button disabled={isBusy} onClick={() => run(fetch)}>
-            Fetch it to this laptop
-          </button>
-        )}
+        {!isShown && <button onClick={() => setAttempt(1)}>Fetch it to this laptop</button>}
       </div>
-      {!isShown && <p class="soft">It is too large to show here.</p>}
+      {!isShown && <p class="soft">It is large, so it is fetched only if you ask.</p>}
       {isShown && shown.isStale && <p class="soft">{here ? "Opening…" : "Fetching…"}</p>}
-      {shown.value && <Preview content={shown.value} name={name} page={route.value.at} />}
+      {shown.value && <Preview dossier={dossier} exhibit={exhibit} type={shown.value} />}
     </div>
   );
 }

@@ -7,18 +7,22 @@ import {
   indent,
   setStyle,
   startNumbering,
+  toggleDots,
   toggleEmphasis,
   toggleStyle,
 } from "../editor/commands";
 import { insertFootnote, leaveFootnote } from "../editor/footnotes";
+import { editHeader, insertPageBreak } from "../editor/pages";
 import { addColumn, addRow, deleteColumn, deleteRow, insertTable } from "../editor/tables";
 import type { Emphasis } from "../format/formatting";
 import { isInList, PLAIN } from "../format/styles";
 import { type Choice, Menu } from "../parts/Menu";
 import type { Editor } from "../editor/editor";
 import { reverseDirection } from "../editor/reversing";
+import { isSuggesting } from "../review/suggester";
 import type { Within } from "./Shell";
 import { askForLink, LinkTarget } from "./Linking";
+import { askForReference } from "./Referring";
 
 const MOD = navigator.platform.startsWith("Mac") ? "⌘" : "Ctrl+";
 
@@ -48,6 +52,11 @@ const BLOCKS = [
   ["Bulleted list", "bullet", "Shift+8"],
   ["Numbered list", "number", "Shift+7"],
   ["Quotation", "quote", "Shift+9"],
+] as const;
+
+const MODES = [
+  ["Editing", false, "What you type changes the text"],
+  ["Suggesting", true, "What you type waits for an editor to accept it"],
 ] as const;
 
 export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
@@ -97,15 +106,24 @@ export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
             style.kind === "note"
               ? choice("Back to the reference", leaveFootnote)
               : choice("Footnote", insertFootnote),
+            !isSuggesting.value && ["Reference to a clause…", () => askForReference(editor)],
             ["Picture…", () => choosePictures(editor)],
             style.kind !== "row" && choice("Table", insertTable),
             style.kind === "row" && choice("Row below", addRow),
             style.kind === "row" && choice("Column after", addColumn),
+            !/row|note|header/.test(style.kind) && choice("Page break", insertPageBreak),
+            choice("Page header", editHeader),
           ]}
         />
         <Menu
           label="Format"
           choices={[
+            style.kind === "number" &&
+              style.depth > 0 &&
+              choice(
+                `Number this level as ${style.isDotted ? "(a), (b)" : "1.1, 1.2"}`,
+                toggleDots,
+              ),
             style.kind === "number" && choice("Continue the numbering above", startNumbering("+")),
             style.kind === "number" && choice("Restart the numbering", startNumbering(1)),
             style.kind === "row" && choice("Delete this row", deleteRow),
@@ -117,6 +135,18 @@ export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
         />
       </div>
       <LinkTarget dossier={dossier} link={link} />
+      <div class="mode" role="group" aria-label="What your typing does">
+        {MODES.map(([name, suggests, title]) => (
+          <button
+            class="quiet"
+            aria-pressed={isSuggesting.value === suggests}
+            title={title}
+            onClick={run(() => ((isSuggesting.value = suggests), true))}
+          >
+            {name}
+          </button>
+        ))}
+      </div>
     </div>
   );
 }

@@ -7,8 +7,10 @@ import { pictureSource } from "../editor/pictures";
 import { reading } from "../editor/reader";
 import { formattingOf, showFormatting } from "../editor/state";
 import { Pictures } from "../exhibits/pictures";
+import { download, fileName } from "../export/download";
 import { paragraphsOf } from "../export/paragraphs";
 import { offerToPrint } from "../export/print";
+import { toRedline } from "../export/word";
 import { toFormatting } from "../format/wire";
 import { openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
@@ -162,6 +164,16 @@ function Versions({ dossier, document: opened, latest }: Of & { latest: Position
           >
             Evidence…
           </button>
+          {earlier !== null && (
+            <button
+              class="quiet"
+              disabled={!shown}
+              title="A Word file in which these changes are tracked, under their authors’ names"
+              onClick={() => exportRedline(dossier, document, name ?? "Document", shown!)}
+            >
+              Redline for Word
+            </button>
+          )}
           <a class="button" href={dossier.link("write", { document })}>
             Back to writing
           </a>
@@ -198,6 +210,27 @@ function Versions({ dossier, document: opened, latest }: Of & { latest: Position
       )}
     </div>
   );
+}
+
+async function exportRedline(
+  dossier: Dossier,
+  document: string,
+  name: string,
+  { from, to }: Shown,
+) {
+  const pictures = new Pictures(dossier);
+  try {
+    const file = await toRedline(
+      dossier,
+      { document, from: from.version, to: to.version },
+      pictures,
+    );
+    download(fileName(`${name}, redline`, "docx"), file);
+  } catch (error) {
+    dossier.notices.message.value = `Nothing was exported. ${(error as Error).message}`;
+  } finally {
+    pictures.close();
+  }
 }
 
 interface Showing extends Within {

@@ -3,52 +3,27 @@
 import { useEffect } from "preact/hooks";
 import { openDialog } from "../parts/Dialog";
 import { Fingerprint } from "../parts/Fingerprint";
-import { Failure, Field, Form } from "../parts/Form";
-import { useAnswer, useTicks } from "../parts/hooks";
 import { Shareable } from "../parts/Shareable";
-import { get, post } from "../peer/client";
-import type { Identity, Summary } from "../peer/types";
-import { link } from "../route";
+import type { Identity } from "../peer/types";
 import { hasUnreadable } from "../text/kept";
-import { count, STANDINGS } from "../words";
+import { Autostart } from "./Autostart";
+import { BackupSection } from "./Backup";
+import { CooperativeSection } from "./Cooperative";
+import { DevicesSection } from "./Devices";
 import { Join, NewDossier } from "./Founding";
+import { NewsList, useNews } from "./News";
+import { offerJoiningAll, Offers, OwnAddress } from "./Offers";
 import { Protection } from "./Sealing";
 
-/** Dossiers arrive, grow and are renamed while the list is on screen. */
-const REFRESH_MS = 3000;
-
-const Brand = () => (
+export const Brand = () => (
   <p class="brand">
     <img src="/icon.svg" alt="" /> Tideline
   </p>
 );
 
-export function Welcome({ named }: { named(): void }) {
-  return (
-    <main class="front">
-      <Brand />
-      <h1>Write together, with no server in between</h1>
-      <p class="lead">
-        Your work is saved on this computer, and goes straight to your colleagues’ whenever they can
-        be reached. There is no account to make.
-      </p>
-      <Form
-        action="Continue"
-        submit={({ name }) => post("identity", { name: name.trim() }).then(named)}
-      >
-        <Field
-          label="Your name"
-          hint="You go by it in dossiers that you make. In others, the admin who invites you names you."
-        >
-          <input name="name" required autofocus autocomplete="name" dir="auto" />
-        </Field>
-      </Form>
-    </main>
-  );
-}
-
 export function Home({ me, changed }: { me: Identity; changed(): void }) {
-  const { value: dossiers, failure } = useAnswer(() => get("dossiers"), [useTicks(REFRESH_MS)]);
+  const news = useNews();
+  const { failure } = news;
   useEffect(() => void (document.title = "Tideline"), []);
   return (
     <main class="front">
@@ -58,23 +33,13 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
       </h1>
       <section>
         <h2>Your dossiers</h2>
-        <Failure message={failure} />
         {hasUnreadable() && (
           <p class="note warning">
             This browser keeps unsaved typing that your key cannot read. If you typed it under
             another key, start Tideline with that key’s home, at this address, to save it.
           </p>
         )}
-        {dossiers?.length === 0 && (
-          <p class="soft">
-            None yet. A dossier is a set of documents, and the people who may work on them.
-          </p>
-        )}
-        <ul class="cards">
-          {dossiers?.map((dossier) => (
-            <Card key={dossier.id} {...dossier} />
-          ))}
-        </ul>
+        <NewsList {...news} />
         <div class="buttons start">
           <button class="primary" onClick={() => openDialog("New dossier", <NewDossier me={me} />)}>
             New dossier
@@ -84,9 +49,15 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
           >
             Join with an invitation
           </button>
+          <button onClick={offerJoiningAll}>Fetch all from a colleague</button>
         </div>
       </section>
+      {!failure && <Offers />}
+      {!failure && <Autostart me={me} />}
       <Protection me={me} changed={changed} />
+      {!failure && <BackupSection />}
+      {!failure && <DevicesSection />}
+      {news.all && <CooperativeSection dossiers={news.all} />}
       <section>
         <h2>Your key</h2>
         <p class="soft">
@@ -98,34 +69,7 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
         </p>
         <Fingerprint words={me.fingerprint} />
       </section>
+      <OwnAddress me={me} />
     </main>
-  );
-}
-
-function Card({
-  id,
-  name,
-  role,
-  operations,
-  complete,
-  extract,
-  moved_to,
-  damaged,
-  unreadable,
-}: Summary) {
-  const partial = extract ? "As a file gave it" : "Still arriving";
-  const standing = !complete ? partial : role ? STANDINGS[role] : "Removed";
-  return (
-    <li>
-      <a href={link({ dossier: id, page: "write" })}>
-        <bdi>{name ?? "Untitled dossier"}</bdi>
-        <small>
-          {moved_to && "Moved to a new dossier · "}
-          {unreadable
-            ? `Cannot be opened: ${unreadable}`
-            : `${damaged ? "Damaged · " : ""}${standing} · ${count(operations, "edit")}`}
-        </small>
-      </a>
-    </li>
   );
 }

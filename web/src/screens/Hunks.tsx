@@ -1,7 +1,8 @@
 // The differences between two versions of a document, each with some text around it.
 
 import { itemLabel } from "../format/numbering";
-import { exhibitAt, parseStyle, type Style } from "../format/styles";
+import { referenceAt } from "../format/references";
+import { describeExhibit, exhibitAt, parseStyle, type Style } from "../format/styles";
 import { withStriking } from "../parts/striking";
 import type { Comparison, Reformatted, Run } from "../peer/types";
 import { listOf, nameOf } from "../words";
@@ -52,6 +53,8 @@ const STYLES = {
   row: "a row of a table",
   note: "a footnote",
   picture: "the caption of a picture",
+  break: "the end of a page",
+  header: "the header of every page",
 };
 
 function describe({ attribute, value }: Reformatted): string {
@@ -63,8 +66,12 @@ function describe({ attribute, value }: Reformatted): string {
       { rtl: "now runs from the right", ltr: "now runs from the left" }[value] ??
       "now runs as its letters do"
     );
+  if (attribute === "anchor") return `${value ? "now" : "no longer"} what a reference leads to`;
+  if (attribute === "link" && referenceAt(value)) return "now refers to another clause";
   if (attribute !== "link") return `${value ? "now" : "no longer"} ${LOOKS[attribute]}`;
-  return value ? `now links to ${exhibitAt(value) ? "an exhibit" : value}` : "no longer a link";
+  return value
+    ? `now links to ${exhibitAt(value) ? describeExhibit(value) : value}`
+    : "no longer a link";
 }
 
 /** An item can be given another number, and still be an item. */
@@ -72,7 +79,9 @@ function describeStyle(style: Style): string {
   if (style.kind === "plain" && style.indent)
     return `a paragraph within level ${style.indent} of a list`;
   if (style.kind !== "number") return STYLES[style.kind];
-  const { depth, start } = style;
+  const { depth, start, isDotted } = style;
+  if (isDotted)
+    return `a clause numbered like 4.2 at level ${depth + 1}${typeof start === "number" ? `, which starts at ${start}` : ""}`;
   if (typeof start === "number") return `item ${itemLabel(depth, start)}`;
   return `${STYLES.number} at level ${depth + 1}${start ? ", which continues the numbering above" : ""}`;
 }

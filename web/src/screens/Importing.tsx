@@ -1,16 +1,21 @@
-// Bringing files in as new documents. A Word file's tracked changes are shown first, and the user is asked.
+// Bringing files in. A Word file's tracked changes and comments come with it, into a new document or the one that it left.
 
 import { useState } from "preact/hooks";
-import { toFormats } from "../format/wire";
-import { annotate } from "../import/annotations";
-import { attachPictures, readDocuments } from "../import/files";
+import { Pictures } from "../exhibits/pictures";
+import type { RichText } from "../format/formatting";
+import { toFormats, toSpans } from "../format/wire";
+import type { WordFile } from "../import/docx";
+import { attachPictures, isMarkedUp, type Read, readDocuments } from "../import/files";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
+import type { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
+import type { Draft } from "../peer/types";
+import { describeProposal } from "../review/proposal";
 import { go } from "../route";
 import { textOf } from "../text/units";
-import { count, shorten } from "../words";
+import { count, listOf, shorten } from "../words";
 
 const LISTED_CHANGES = 50;
 const CHANGE_CHARS = 300;
@@ -23,15 +28,14 @@ export function importDocuments(dossier: Dossier, dropped?: File[]) {
 function Importing({ dossier, dropped }: { dossier: Dossier; dropped?: File[] }) {
   const [files, setFiles] = useState(dropped ?? []);
   const submit = (fields: Fields) => bringIn(dossier, files, fields);
+  const isWord = ({ name }: File) => /\.docx$/i.test(name);
+  const readOne = async (file: File) =>
+    isWord(file) ? (await readDocuments([file]).catch(() => []))[0]?.word : undefined;
+  const { value: read = [], isStale } = useAnswer(() => Promise.all(files.map(readOne)), [files]);
   return (
     <Form action="Import" submit={submit} cancel={closeDialog}>
-      {dropped ? (
-        <p>A Word file with comments or tracked changes becomes a new document, with those.</p>
-      ) : (
-        <Field
-          label="Word, Markdown or text files"
-          hint="Each becomes a new document. Nothing here is replaced."
-        >
+      {!dropped && (
+        <Field label="Word, Markdown or text files" hint="No text that is here is replaced.">
           <input
             type="file"
             multiple
@@ -41,83 +45,106 @@ function Importing({ dossier, dropped }: { dossier: Dossier; dropped?: File[] })
           />
         </Field>
       )}
-      <Markup files={files} />
-      <label class="choice">
-        <input type="checkbox" name="markdown" defaultChecked />
-        <span>
-          Read the stars and hashes in .md files as formatting
-          <small>Untick this to keep every character. Other text files always do.</small>
-        </span>
-      </label>
+      {read.map(
+        (word, nth) =>
+          !isStale &&
+          word &&
+          (isMarkedUp(word) || word.origin) && (
+            <Markup dossier={dossier} name={files[nth].name} word={word} field={`into ${nth}`} />
+          ),
+      )}
+      {!files.every(isWord) || !files.length ? (
+        <label class="choice">
+          <input type="checkbox" name="markdown" defaultChecked />
+          <span>
+            Read the stars and hashes in .md files as formatting
+            <small>Untick this to keep every character. Other text files always do.</small>
+          </span>
+        </label>
+      ) : null}
     </Form>
   );
 }
 
-/** The changes and comments in the chosen files, and the question of what to do with the changes. */
-function Markup({ files }: { files: File[] }) {
-  const { value: all = [], isStale } = useAnswer(async () => {
-    const read = await readDocuments(files.filter(({ name }) => /\.docx$/i.test(name))).catch(
-      () => [],
-    );
-    return read.flatMap(({ annotations = [] }) => annotations);
-  }, [files]);
-  const changes = all.flatMap(({ proposal }) => proposal ?? []);
-  const comments = all.flatMap(({ proposal, remarks }) => (proposal ? [] : remarks)).length;
-  if (isStale) return null;
+interface MarkupProps {
+  dossier: Dossier;
+  name: string;
+  word: WordFile;
+  field: string;
+}
+
+/** The changes and comments in one file, and the question of which document they are for. */
+function Markup({ dossier, name, word, field }: MarkupProps) {
+  const { text, tracked, annotations } = word;
+  const remarks = annotations.flatMap((it) => it.remarks).length;
+  const amounts = [
+    ...(tracked.length ? [count(tracked.length, "tracked change")] : []),
+    ...(remarks ? [count(remarks, "comment")] : []),
+  ];
+  const home = homeOf(dossier, name, word);
   return (
-    <>
-      {changes.length > 0 && (
-        <fieldset>
-          <legend>{count(changes.length, "tracked change")}</legend>
-          <ul class="proposals" tabIndex={0} aria-label="The tracked changes">
-            {changes.slice(0, LISTED_CHANGES).map((it) => (
-              <li>{shorten(it, CHANGE_CHARS)}</li>
-            ))}
-            {changes.length > LISTED_CHANGES && (
-              <li>And {changes.length - LISTED_CHANGES} more.</li>
-            )}
-          </ul>
-          <label class="choice">
-            <input type="radio" name="changes" value="propose" defaultChecked />
-            <span>
-              Keep the wording as it was
-              <small>Each change becomes a comment, for you to decide.</small>
-            </span>
-          </label>
-          <label class="choice">
-            <input type="radio" name="changes" value="accept" />
-            <span>
-              Accept them all
-              <small>A comment on each says who proposed it, and what it replaced.</small>
-            </span>
-          </label>
-        </fieldset>
+    <fieldset>
+      <legend>
+        <bdi>{name}</bdi>
+        {amounts.length > 0 && ` has ${listOf(amounts)}`}
+      </legend>
+      {tracked.length > 0 && (
+        <ul class="proposals" tabIndex={0} aria-label="The tracked changes">
+          {tracked.slice(0, LISTED_CHANGES).map(({ from, to, insert, by }) => (
+            <li>
+              {shorten(
+                `“${by.name}”: ${describeProposal(text.slice(from, to), insert)}`,
+                CHANGE_CHARS,
+              )}
+            </li>
+          ))}
+          {tracked.length > LISTED_CHANGES && <li>And {tracked.length - LISTED_CHANGES} more.</li>}
+        </ul>
       )}
-      {comments > 0 && <p>{count(comments, "comment")} will come too, for every member to read.</p>}
-    </>
+      <Field
+        label="Bring it into"
+        hint="Changes come as suggestions. They and the comments are for every member to read."
+      >
+        <select name={field}>
+          <option value="">A new document</option>
+          {dossier.documents.value?.map(({ id, name }) => (
+            <option value={id} selected={id === home}>
+              {name}
+              {id === word.origin?.document && ", which it was exported from"}
+            </option>
+          ))}
+        </select>
+      </Field>
+    </fieldset>
   );
 }
 
-async function bringIn(dossier: Dossier, files: File[], { markdown, changes }: Fields) {
-  const options = { readsMarkdown: !!markdown, acceptsChanges: changes === "accept" };
-  const read = await readDocuments(files, options);
-  await attachPictures(dossier, files, read);
+/** The document that a file left, or failing that, the one whose name a marked-up file has. */
+function homeOf(dossier: Dossier, fileName: string, word: WordFile): string | undefined {
+  const [all, stem] = [dossier.documents.value ?? [], stemOf(fileName).normalize()];
+  const namesake = all.find(({ name }) => isMarkedUp(word) && name.normalize() === stem);
+  return (all.find(({ id }) => id === word.origin?.document) ?? namesake)?.id;
+}
+
+async function bringIn(dossier: Dossier, files: File[], fields: Fields) {
+  const read = await readDocuments(files, { readsMarkdown: !!fields.markdown });
   const taken = new Set(dossier.documents.value?.map(({ name }) => name.normalize()));
   const [cautions, refusals]: string[][] = [[], []];
   let last: string | undefined;
   // Those that are saved stay so whatever becomes of the others, and the user must hear of both.
-  for (const [index, { text, spans, annotations, cautions: own }] of read.entries()) {
-    const [file, lines] = [files[index].name, textOf(text)];
-    const [name, formats] = [freeName(taken, file), toFormats(lines, spans)];
+  for (const [index, file] of files.entries()) {
+    const { word } = read[index];
+    let home = word && (fields[`into ${index}`] ?? homeOf(dossier, file.name, word));
+    const isNew = !home;
     try {
-      last = (await dossier.post("filing", { make: { name, text, formats } })).op;
-      taken.add(name.normalize());
-      const unsaved = annotations?.length ? await annotate(dossier, last, lines, annotations) : [];
-      if (unsaved.length)
-        refusals.push(`These comments of “${file}” could not be saved: ${unsaved.join(" ")}`);
-      cautions.push(...own);
+      home ||= last = await make(dossier, file, read[index], taken);
+      if (word && (!isNew || isMarkedUp(word)))
+        cautions.push(`“${file.name}”: ${await markUp(dossier, home, word, isNew)}`);
+      cautions.push(...read[index].cautions);
+      last = home;
     } catch (problem) {
-      refusals.push(`“${file}” could not be added. ${(problem as Error).message}`);
+      const what = home ? `The changes and comments of “${file.name}”` : `“${file.name}”`;
+      refusals.push(`${what} could not be added. ${(problem as Error).message}`);
     }
   }
   if (!last) throw new Error(refusals.join(" "));
@@ -127,9 +154,56 @@ async function bringIn(dossier: Dossier, files: File[], { markdown, changes }: F
   go({ dossier: dossier.id, page: "write", document: last });
 }
 
+async function make(dossier: Dossier, file: File, read: Read, taken: Set<string>): Promise<string> {
+  await attachPictures(dossier, [file], [read]);
+  const [name, { text, spans }] = [freeName(taken, file.name), read];
+  const formats = toFormats(textOf(text), spans);
+  const { op } = await dossier.post("filing", { make: { name, text, formats } });
+  taken.add(name.normalize());
+  return op;
+}
+
+/** Adds a file's changes and comments to a document, and says what came of that. */
+async function markUp(dossier: Dossier, document: string, word: WordFile, isNew: boolean) {
+  const { placeOn, toMarkup } = await import("../import/markup");
+  const basis = word.origin?.document === document ? word.origin.basis : undefined;
+  const unheld = (problem: Problem) =>
+    problem.kind === "not_found" ? undefined : Promise.reject(problem);
+  const source =
+    basis && (await dossier.get("drafts/{document}", { document, basis }).catch(unheld));
+  const draft = source || (await dossier.get("drafts/{document}", { document }));
+  const pictures = new Pictures(dossier);
+  await pictures.loadNames(draft.formats.values);
+  const placed =
+    isNew && draft.text === word.text
+      ? { ...word, untracked: 0 }
+      : await placeOn(richTextOf(draft), word, !!source, pictures.names);
+  const origin = { document, basis: draft.basis, exported: !!source };
+  const markup = { ...origin, ...toMarkup(draft.text, placed) };
+  const { suggestions, outdated, remarks, known } = await dossier.post("markup", markup);
+  const sentences = [
+    `${count(suggestions, "suggestion")} and ${count(remarks, "comment")} came in.`,
+    known > 0 && `Here already: ${known} more.`,
+    placed.untracked > 0 && `Made with tracking off: ${count(placed.untracked, "change")}.`,
+    outdated > 0 && `On words that have changed here since: ${count(outdated, "suggestion")}.`,
+    !isNew &&
+      !source &&
+      "It is not known which version the file began as, so changes that were made with tracking off cannot be told, and were left out.",
+  ];
+  return sentences.filter(Boolean).join(" ");
+}
+
+function richTextOf({ text, formats }: Draft): RichText {
+  return { text, spans: toSpans(textOf(text), formats) };
+}
+
+function stemOf(fileName: string): string {
+  return fileName.replace(/(?<=.)\.(docx|md|markdown|txt)$/i, "");
+}
+
 /** To the peer, names are the same however their accents are composed. */
 function freeName(taken: Set<string>, fileName: string): string {
-  const stem = fileName.replace(/(?<=.)\.(docx|md|markdown|txt)$/i, "");
+  const stem = stemOf(fileName);
   let name = stem;
   for (let number = 2; taken.has(name.normalize()); number++) name = `${stem} (${number})`;
   return name;

@@ -55,12 +55,13 @@ export function Invite({ dossier }: Within) {
   async function invite() {
     // For a member this could be a demotion, which must be previewed.
     const member = dossier.people.value.people.find(
-      ({ person, standing }) => person.key === who && ROLES.some(([role]) => role === standing),
+      ({ person, card, standing }) =>
+        [person.key, card].includes(who) && ROLES.some(([role]) => role === standing),
     );
     if (member)
       return openDialog(
         "They are already a member",
-        <ChangeRole dossier={dossier} person={member.person} role={role} />,
+        <ChangeRole dossier={dossier} person={member.person} role={role} who={who} />,
       );
     const act = { grant: { who, role, name } };
     const { cautions, people, outline } = await dossier.post("preview", act);
@@ -77,12 +78,15 @@ export function Invite({ dossier }: Within) {
       <Field label="Their name">
         <input {...field("name")} required dir="auto" />
       </Field>
-      <Field label="Their key" hint="It is on their Tideline’s first page.">
+      <Field
+        label="Their key"
+        hint="It is on their Tideline’s first page. If they have a card, give that instead."
+      >
         <input
           {...field("key")}
           required
-          pattern="\s*[0-9a-fA-F]{64}\s*"
-          title="64 digits and letters"
+          pattern="\s*([0-9a-fA-F]{64}|tideline:\/\/card\/.*)\s*"
+          title="64 digits and letters, or a card"
           spellcheck={false}
         />
       </Field>
@@ -151,10 +155,11 @@ export function ChangeRole({
   dossier,
   person,
   role: first,
-}: Within & { person: Person; role: Role }) {
+  who = person.key,
+}: Within & { person: Person; role: Role; who?: string }) {
   const [role, setRole] = useState(first);
   return (
-    <Act dossier={dossier} act={{ grant: { who: person.key, role } }} action="Change the role">
+    <Act dossier={dossier} act={{ grant: { who, role } }} action="Change the role">
       <RoleChoice role={role} choose={setRole} />
     </Act>
   );

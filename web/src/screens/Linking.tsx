@@ -2,7 +2,7 @@
 
 import { setLink } from "../editor/commands";
 import type { Editor } from "../editor/editor";
-import { exhibitAt, safeAddress } from "../format/styles";
+import { exhibitAt, pageAt, safeAddress } from "../format/styles";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Field, type Fields, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
@@ -30,14 +30,18 @@ function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: stri
   async function submit(fields: Fields) {
     const typed = fields.address.trim();
     if (!value && !typed && exhibitAt(old)) return closeDialog();
-    const id =
-      /#\/\w+\/exhibits\/(\w+)$/.exec(typed)?.[1] ?? (typed && typed !== old ? "" : fields.exhibit);
+    const [, copied, copiedPage] =
+      /#\/\w+\/exhibits\/(\w+)(?:\/([1-9]\d{0,6}))?$/.exec(typed) ?? [];
+    const id = copied ?? (typed && typed !== old ? "" : fields.exhibit);
+    const page = Number(copiedPage ?? fields.page);
     const exhibit = exhibits.find((it) => it.id === id);
-    const address = exhibit ? `exhibit:${id}` : typed && addressOf(typed);
+    const address = exhibit
+      ? `exhibit:${id}${page ? `#page=${page}` : ""}`
+      : typed && addressOf(typed);
     if (address === undefined)
       throw new Error("That is not the address of a web page or of an email account.");
     closeDialog();
-    editor.run(setLink(address, exhibit?.name ?? typed));
+    editor.run(setLink(address, exhibit ? exhibit.name + (page ? `, p. ${page}` : "") : typed));
   }
   return (
     <Form action="Apply" submit={submit} cancel={closeDialog}>
@@ -68,6 +72,20 @@ function LinkForm({ dossier, editor, old }: Within & { editor: Editor; old: stri
           </select>
         </Field>
       )}
+      {exhibits.length > 0 && (
+        <Field
+          label="Its page"
+          hint="If it is a PDF. An export cites the file’s name and this page."
+        >
+          <input
+            name="page"
+            type="number"
+            min={1}
+            max={9_999_999}
+            defaultValue={pageAt(old) ?? ""}
+          />
+        </Field>
+      )}
       {failure && <p class="note">The exhibits could not be listed. {failure}</p>}
     </Form>
   );
@@ -96,8 +114,13 @@ function schemeFor(typed: string): string {
 /** A link is followed only from here, where its whole address is shown. */
 export function LinkTarget({ dossier, link }: Within & { link: string }) {
   const [exhibit, address] = [exhibitAt(link), safeAddress(link)];
+  const at = pageAt(link);
   if (exhibit)
-    return <a href={dossier.link("exhibits", { document: exhibit })}>Open the exhibit</a>;
+    return (
+      <a href={dossier.link("exhibits", { document: exhibit, at })}>
+        Open the exhibit{at && ` at page ${at}`}
+      </a>
+    );
   return address ? (
     <a href={address} target="_blank" rel="noreferrer">
       {address}

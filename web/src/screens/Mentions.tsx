@@ -30,8 +30,8 @@ export function MentionChoices({
   const begun = /(?<!\S)@([\p{L}\p{M}\p{N}]*)$/u.exec(typed);
   if (!begun) return null;
   const fitting = dossier.people.value.people.filter(
-    ({ person: { name }, standing, is_you }) =>
-      name && !is_you && !isOut(standing) && contains(name, begun[1]),
+    ({ person: { name }, standing, is_you, same_person_as }) =>
+      name && !same_person_as && !is_you && !isOut(standing) && contains(name, begun[1]),
   );
   return (
     <div class="buttons start" role="group" aria-label="Mention">

@@ -28,12 +28,13 @@ function Move({ dossier }: Within) {
   const [chosen, setChosen] = useState(() =>
     everyone.filter((it) => it.is_trustee).map(({ person }) => person.key),
   );
-  const members = everyone.filter(({ standing }) => !isOut(standing));
+  const members = everyone.filter((it) => !isOut(it.standing) && !it.same_person_as);
   const admins = members.filter(
     ({ standing, person }) => standing === "admin" && !without.includes(person.key),
   );
   const trustees = admins.map(({ person }) => person.key).filter((key) => chosen.includes(key));
-  const request = { trustees, without };
+  const whole = (key: string) => everyone.find((it) => it.person.key === key)?.card ?? key;
+  const request = { trustees, without: without.map(whole) };
   const refreshing = useMemo(() => refresh(dossier.id), []);
   const preview = useAnswer(
     () => refreshing.then(() => dossier.post("preview-move", request)),

@@ -7,13 +7,14 @@ import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Person } from "../peer/types";
-import { isKey } from "../words";
+import { isCard, isKey } from "../words";
 import type { Within } from "./Shell";
 
 /** Follows a name and a key as they are typed, to say who that is and who else it could seem. */
 export function useIdentityCheck(dossier: Dossier, who: string, name: string) {
   return useAnswer(
-    async () => (isKey(who) && name ? dossier.post("preview-name", { who, name }) : undefined),
+    async () =>
+      (isKey(who) || isCard(who)) && name ? dossier.post("preview-name", { who, name }) : undefined,
     [who, name],
   );
 }

@@ -8,7 +8,7 @@ import { Menu } from "../parts/Menu";
 import { Avatar, Name } from "../parts/Name";
 import type { Profile, Role } from "../peer/types";
 import { isOut, UNLESS_IT_LAPSES } from "../trustees/sentences";
-import { contains, nameOf, STANDINGS } from "../words";
+import { contains, count, nameOf, STANDINGS } from "../words";
 import { Attention } from "./Attention";
 import { ChangeRole, Invite, InviteAgain, lastRole, showInvitation } from "./Invite";
 import { JoinRequests, SendLink } from "./Links";
@@ -22,7 +22,7 @@ import { ReplaceKey, Trustees, voteOut } from "./Trustees";
 const KEY_DIGITS = 6;
 
 export function People({ dossier }: Within) {
-  const { people } = dossier.people.value;
+  const people = dossier.people.value.people.filter((it) => !it.same_person_as);
   const [filter, setFilter] = useState("");
   const isWanted = ({ person, standing, is_trustee }: Profile) =>
     (person.key.startsWith(filter.toLowerCase()) && filter.length >= KEY_DIGITS) ||
@@ -85,7 +85,15 @@ export function People({ dossier }: Within) {
 
 /** The admins come first, from senior to junior. */
 function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: number }) {
-  const { person, fingerprint, standing, may_lapse, is_trustee, is_you } = profile;
+  const { person, standing, may_lapse, is_trustee } = profile;
+  const [who, fingerprint] = [
+    profile.card ?? person.key,
+    profile.card_fingerprint ?? profile.fingerprint,
+  ];
+  const devices = dossier.people.value.people
+    .filter((it) => it.device && (it === profile || it.same_person_as === person.key))
+    .sort((one, other) => one.device! - other.device!);
+  const is_you = profile.is_you || devices.some((it) => it.is_you);
   const isMember = !isOut(standing);
   const [isAdmin, name] = [dossier.isAdmin.value, nameOf(person)];
   const governs = isAdmin && !is_you;
@@ -111,6 +119,9 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
           {may_lapse ? `Removed, ${UNLESS_IT_LAPSES}` : STANDINGS[standing]}
           {standing === "admin" && (rank === 1 ? ", most senior" : `, no. ${rank} in seniority`)}
           {is_trustee && " · Trustee"}
+          {isMember &&
+            devices.length > 1 &&
+            ` · ${count(devices.filter((it) => !isOut(it.standing)).length, "key")}`}
         </small>
       </div>
       <button
@@ -127,12 +138,21 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
           choices={[
             governs && isMember && ["Show the invitation", () => showInvitation(dossier, person)],
             ["Rename…", dialog(`Rename ${name}`, <Rename dossier={dossier} person={person} />)],
+            devices.length > 1 && [
+              "Computers…",
+              dialog(`The computers of ${name}`, <Computers dossier={dossier} devices={devices} />),
+            ],
             governs &&
               isMember && [
                 "Change role…",
                 dialog(
                   `Change the role of ${name}`,
-                  <ChangeRole dossier={dossier} person={person} role={standing as Role} />,
+                  <ChangeRole
+                    dossier={dossier}
+                    person={person}
+                    role={standing as Role}
+                    who={who}
+                  />,
                 ),
               ],
             governs &&
@@ -154,25 +174,78 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
                 <ReplaceKey dossier={dossier} person={person} />,
               ),
             ],
-            governs && isMember && !needsVotes && ["Remove…", () => remove(dossier, person)],
-            governs && isMember && needsVotes && ["Vote out…", () => voteOut(dossier, person)],
+            governs && isMember && !needsVotes && ["Remove…", () => remove(dossier, person, who)],
+            governs && isMember && needsVotes && ["Vote out…", () => voteOut(dossier, person, who)],
             governs && [
               "Remove as of a moment…",
               dialog(
                 `Remove ${name} as of a moment`,
-                <RemoveSince dossier={dossier} person={person} />,
+                <RemoveSince dossier={dossier} person={person} who={who} />,
               ),
             ],
             governs && [
               "Remove from all dossiers…",
               dialog(
                 `Remove ${name} from all dossiers`,
-                <RemoveEverywhere dossier={dossier} person={person} />,
+                <RemoveEverywhere dossier={dossier} person={person} who={who} />,
               ),
             ],
           ]}
         />
       )}
     </li>
+  );
+}
+
+/** One person's keys, for an admin who must deal with just one of them. */
+function Computers({ dossier, devices }: Within & { devices: Profile[] }) {
+  return (
+    <>
+      <ul class="rows" aria-label="Computers">
+        {devices.map(({ person, device, standing, is_you }) => {
+          const [isIn, name] = [!isOut(standing), `device ${device}`];
+          const dialog = (title: string, content: ComponentChildren) => () =>
+            openDialog(title, content);
+          const role = lastRole(dossier, person);
+          return (
+            <li key={person.key} class={isIn ? "" : "removed"}>
+              <div>
+                Device {device} <code>{person.key.slice(0, 8)}</code>
+                {is_you && " (this one)"}
+                <small>{STANDINGS[standing]}</small>
+              </div>
+              {!is_you && (
+                <>
+                  <button
+                    class="quiet"
+                    aria-label={`${isIn ? "Change the role of" : "Let in"} ${name}`}
+                    onClick={dialog(
+                      `The role of ${name}`,
+                      isIn ? (
+                        <ChangeRole dossier={dossier} person={person} role={role} />
+                      ) : (
+                        <InviteAgain dossier={dossier} person={person} role={role} />
+                      ),
+                    )}
+                  >
+                    {isIn ? "Role…" : "Let in…"}
+                  </button>
+                  <button
+                    aria-label={`Remove ${name}`}
+                    onClick={dialog(
+                      `Remove ${name}`,
+                      <RemoveSince dossier={dossier} person={person} />,
+                    )}
+                  >
+                    Remove…
+                  </button>
+                </>
+              )}
+            </li>
+          );
+        })}
+      </ul>
+      <Done />
+    </>
   );
 }

@@ -19,10 +19,11 @@ import { ArrivedSince, UnseenWork } from "./UnseenWork";
 
 const ARRIVALS_PAUSE_MS = 1000;
 
-export function remove(dossier: Dossier, person: Person) {
+/** `who` is a card, if all of the person's keys are meant. */
+export function remove(dossier: Dossier, person: Person, who = person.key) {
   openDialog(
     `Remove ${nameOf(person)}`,
-    <Act dossier={dossier} act={{ revoke: { who: person.key } }} action="Remove" />,
+    <Act dossier={dossier} act={{ revoke: { who } }} action="Remove" />,
   );
 }
 
@@ -35,9 +36,13 @@ export function contest(dossier: Dossier) {
   );
 }
 
-export function RemoveSince({ dossier, person }: Within & { person: Person }) {
+export function RemoveSince({
+  dossier,
+  person,
+  who = person.key,
+}: Within & { person: Person; who?: string }) {
   const [since, setSince] = useState<string | null>();
-  const act = since === undefined ? undefined : { revoke: { who: person.key, since } };
+  const act = since === undefined ? undefined : { revoke: { who, since } };
   return (
     <Act dossier={dossier} act={act} action="Remove">
       <Moments
@@ -52,14 +57,18 @@ export function RemoveSince({ dossier, person }: Within & { person: Person }) {
   );
 }
 
-export function RemoveEverywhere({ dossier, person }: Within & { person: Person }) {
-  const [who, voice] = [person.key, new Voice(dossier)];
-  const act = { revoke: { who } };
+export function RemoveEverywhere({
+  dossier,
+  person,
+  who = person.key,
+}: Within & { person: Person; who?: string }) {
+  const voice = new Voice(dossier);
   const [attempts, setAttempts] = useState(0);
   const { value, failure, isStale } = useAnswer(
     () => post("preview-dismissal", { who }),
     [attempts],
   );
+  const act = { revoke: { who: value?.who ?? who } };
   const possible = value?.dossiers.filter(({ consequences }) => consequences) ?? [];
   const lookAgain = () => setAttempts(attempts + 1);
   // The list of dossiers is cheap to ask for often, and says in which of them work has arrived.

@@ -14,8 +14,8 @@ export function Restored({ dossier, listening }: Within & { listening: Listening
   return (
     <section class="banner" aria-label="Your work is held back">
       <p role="status">
-        Your work is saved here, but is not sent yet. This copy may be an old one, which has
-        forgotten that someone was removed. It is waiting to hear from{" "}
+        Your work is saved here, but is not sent yet. This copy may be an old one, which has missed
+        or forgotten that someone was removed. It is waiting to hear from{" "}
         {heard.length ? "one more colleague" : "two colleagues"}
         <Among people={unheard} />, or from a hub.
       </p>

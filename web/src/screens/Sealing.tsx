@@ -152,7 +152,7 @@ function Seal({ hasPassphrase, keychain, sealed }: SealProps) {
   );
 }
 
-function NewPassphrase() {
+export function NewPassphrase() {
   const newPassphrase = { type: "password", required: true, autocomplete: "new-password" } as const;
   return (
     <>

@@ -7,7 +7,7 @@ import { Dossier } from "../peer/dossier";
 import { go, link, type Page, presentRoute, route } from "../route";
 import { rescueUnsaved } from "../text/rescue";
 import { count } from "../words";
-import { hasBanner, WorkWaiting } from "./Attention";
+import { hasBanner, MustUpgrade, WorkWaiting } from "./Attention";
 import { Damaged } from "./Damaged";
 import { Desk } from "./Desk";
 import { DocumentList } from "./DocumentList";
@@ -21,11 +21,12 @@ import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Restored } from "./Restored";
 import { Search } from "./Search";
-import { listenForSwitcher, openSwitcher } from "./Switcher";
+import { openSwitcher } from "./Switcher";
 import { Sync } from "./Sync";
 import { UnfinishedChanges } from "./Unfinished";
 import { amountOf, Unread } from "./Unread";
 import { useWaitingCount } from "./Links";
+import { BackupOverdue } from "./Backup";
 import { LockedAgain } from "./Sealing";
 
 /** So many are taken in at a glance. */
@@ -52,7 +53,6 @@ export function Shell({ id, me }: { id: string; me: string }) {
   }, []);
   useEffect(() => rescueUnsaved(dossier), []);
   useEffect(() => catchDroppedFiles(dossier), []);
-  useEffect(() => listenForSwitcher(dossier), []);
   useEffect(() => setListOpen(false), [route.value]);
   return (
     <div class={`shell ${isListOpen ? "list-open" : ""}`}>
@@ -76,6 +76,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
       <main>
         <Failure message={dossier.failure.value} />
         <LockedAgain />
+        <BackupOverdue />
         {dossier.isRemoved.value && <Removed dossier={dossier} />}
         {dossier.isRemovalExpected.value && <RemovalExpected dossier={dossier} />}
         <UnfinishedChanges dossier={dossier} />
@@ -84,6 +85,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {damage && <Damaged dossier={dossier} damage={damage} />}
         {listening && <Restored dossier={dossier} listening={listening} />}
         <WorkWaiting dossier={dossier} />
+        <MustUpgrade dossier={dossier} />
         <Content dossier={dossier} />
         <Notices dossier={dossier} />
       </main>
@@ -106,7 +108,7 @@ function Documents({ dossier }: Within) {
   return (
     <div class="nav-group documents">
       {(dossier.documents.value?.length ?? 0) > FEW_DOCUMENTS && (
-        <button class="quiet" title="Ctrl+O" onClick={() => openSwitcher(dossier)}>
+        <button class="quiet" title="Ctrl+O" onClick={openSwitcher}>
           Go to…
         </button>
       )}

@@ -1,66 +1,61 @@
-// Going to a document or an exhibit by typing part of its name.
+// Going to any dossier, document or exhibit by typing part of its name.
 
-import { useMemo, useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Failure } from "../parts/Form";
-import { useAnswer } from "../parts/hooks";
-import type { Dossier } from "../peer/dossier";
-import { go, type Page } from "../route";
-import { fold, naturally } from "../words";
+import { useAnswer, useRetries } from "../parts/hooks";
+import { get } from "../peer/client";
+import type { NamedPlace } from "../peer/types";
+import { go, presentRoute } from "../route";
 
-const LISTED = 12;
+/** How soon the peer is asked again while it is still looking at some dossier. */
+const LOOKING_MS = 200;
 
-interface Place {
-  page: Page;
-  id: string;
-  name: string;
-}
-
-export function openSwitcher(dossier: Dossier) {
-  openDialog("Go to", <Switcher dossier={dossier} />);
+export function openSwitcher() {
+  openDialog("Go to", <Switcher near={presentRoute().dossier} />);
 }
 
 /** Opens the switcher on Ctrl+O, until the result is called. */
-export function listenForSwitcher(dossier: Dossier): () => void {
+export function listenForSwitcher(): () => void {
   const listener = (event: KeyboardEvent) => {
     const isShortcut = (event.ctrlKey || event.metaKey) && !event.altKey && event.key === "o";
     if (!isShortcut || document.querySelector("dialog[open]")) return;
     event.preventDefault();
-    openSwitcher(dossier);
+    openSwitcher();
   };
   addEventListener("keydown", listener);
   return () => removeEventListener("keydown", listener);
 }
 
-function Switcher({ dossier }: { dossier: Dossier }) {
-  const [{ typed, chosen }, setState] = useState({ typed: "", chosen: 0 });
-  // The list at the side may be cut short, so all the names are fetched.
-  const all = useAnswer(() => Promise.all([dossier.get("documents"), dossier.get("exhibits")]), []);
-  const [documents, exhibits] = [
-    all.value?.[0] ?? dossier.documents.value,
-    all.value?.[1].exhibits,
-  ];
-  const places = useMemo(() => {
-    const on = (page: Page, things: { id: string; name: string }[] = []) =>
-      things
-        .map(({ id, name }) => ({ page, id, name, folded: fold(name) }))
-        .sort((one, other) => naturally(one.name, other.name));
-    const listed = exhibits?.filter(({ deleted }) => !deleted);
-    return [...on("write", documents ?? []), ...on("exhibits", listed)];
-  }, [documents, exhibits]);
-  const words = fold(typed).split(/\s+/);
-  const fitting = places.filter(({ folded }) => words.every((it) => folded.includes(it)));
-  const found = fitting.slice(0, LISTED);
-  function visit({ page, id }: Place) {
-    closeDialog();
-    go({ dossier: dossier.id, page, document: id });
-  }
+function visit({ dossier, id, is_exhibit }: NamedPlace) {
+  closeDialog();
+  go({ dossier, page: is_exhibit ? "exhibits" : "write", document: id ?? undefined });
+}
+
+/** The places of the dossier that is `near` come first. */
+function Switcher({ near }: { near?: string }) {
+  const [{ typed, chosen, isEntered }, setState] = useState({
+    typed: "",
+    chosen: 0,
+    isEntered: false,
+  });
+  const [tries, retryIf] = useRetries(LOOKING_MS);
+  const { value, failure } = useAnswer(
+    async () => ({ typed, ...(await get("places", { words: typed, near })) }),
+    [typed, tries],
+  );
+  retryIf(value?.is_looking, value);
+  const found = value?.listed ?? [];
+  // Enter may be pressed before the answer to the last letter has come.
+  useEffect(() => {
+    if (isEntered && value?.typed === typed && found.length) visit(found[chosen] ?? found[0]);
+  }, [isEntered, value]);
   function onKeyDown(event: KeyboardEvent) {
-    if (event.isComposing || !found.length) return;
+    if (event.isComposing) return;
     const step = { ArrowDown: 1, ArrowUp: found.length - 1 }[event.key];
-    if (step !== undefined) setState({ typed, chosen: (chosen + step) % found.length });
-    else if (event.key === "Enter") visit(found[chosen] ?? found[0]);
-    else return;
+    if (event.key === "Enter") setState((it) => ({ ...it, isEntered: true }));
+    else if (step === undefined || !found.length) return;
+    else setState((it) => ({ ...it, chosen: (it.chosen + step) % found.length }));
     event.preventDefault();
   }
   return (
@@ -69,14 +64,16 @@ function Switcher({ dossier }: { dossier: Dossier }) {
         role="combobox"
         dir="auto"
         aria-label="Part of a name"
-        placeholder="Part of a name"
+        placeholder="Part of a name, in any dossier"
         aria-expanded={found.length > 0}
         aria-controls="places"
         aria-activedescendant={found.length ? `place-${chosen}` : undefined}
-        onInput={({ currentTarget }) => setState({ typed: currentTarget.value, chosen: 0 })}
+        onInput={({ currentTarget }) =>
+          setState({ typed: currentTarget.value, chosen: 0, isEntered: false })
+        }
         onKeyDown={onKeyDown}
       />
-      <ul id="places" role="listbox" aria-label="Documents and exhibits">
+      <ul id="places" role="listbox" aria-label="Dossiers, documents and exhibits">
         {found.map((place, index) => (
           <li
             id={`place-${index}`}
@@ -84,15 +81,26 @@ function Switcher({ dossier }: { dossier: Dossier }) {
             aria-selected={index === chosen}
             onClick={() => visit(place)}
           >
-            <bdi>{place.name}</bdi> {place.page === "exhibits" && <small>Exhibit</small>}
+            <bdi>{place.name}</bdi> <Whereabouts place={place} near={near} />
           </li>
         ))}
       </ul>
-      {fitting.length > LISTED && (
-        <p class="soft">And {fitting.length - LISTED} more: go on typing.</p>
+      {value && value.total > found.length && (
+        <p class="soft">And {value.total - found.length} more: go on typing.</p>
       )}
-      <Failure message={all.failure} />
-      {all.value && !found.length && <p class="soft">Nothing has such a name.</p>}
+      <Failure message={failure} />
+      {value?.is_looking && <p class="soft">Still looking in some dossiers…</p>}
+      {value && !value.is_looking && !found.length && <p class="soft">Nothing has such a name.</p>}
     </div>
+  );
+}
+
+function Whereabouts({ place, near }: { place: NamedPlace; near?: string }) {
+  if (!place.id) return <small>Dossier</small>;
+  if (place.dossier === near) return place.is_exhibit ? <small>Exhibit</small> : null;
+  return (
+    <small>
+      {place.is_exhibit ? "Exhibit in" : "In"} <bdi>{place.dossier_name}</bdi>
+    </small>
   );
 }

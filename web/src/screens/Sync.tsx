@@ -1,6 +1,7 @@
 // Who is connected, how far along each is, and why anything is stuck.
 
 import { useEffect } from "preact/hooks";
+import { LeftAtHub } from "../exhibits/LeftAtHub";
 import { Failure, Field, Form } from "../parts/Form";
 import { useAnswer, useTicks } from "../parts/hooks";
 import { Avatar, Name, withoutKeys } from "../parts/Name";
@@ -63,6 +64,7 @@ export function Sync({ dossier }: Within) {
       )}
       {isReachable && <Absent dossier={dossier} peers={peers} />}
       {isReachable && status.hubs.map((hub) => <AtHub key={hub.key ?? hub.place} {...hub} />)}
+      {isReachable && <LeftAtHub dossier={dossier} />}
       {isReachable && <Hubs dossier={dossier} />}
       <details>
         <summary>A colleague is online, but does not appear</summary>
@@ -81,7 +83,7 @@ export function Sync({ dossier }: Within) {
 }
 
 function obstacles(status: Status, isReachable: boolean): string[] {
-  const { complete, extract, disk_full, held, caveats = [] } = status;
+  const { complete, extract, disk_full, held, caveats = [], other_programs = [] } = status;
   const isArriving = !complete && !extract;
   return [
     !isReachable &&
@@ -97,6 +99,7 @@ function obstacles(status: Status, isReachable: boolean): string[] {
     // The banner says the same of a restored copy, and has a button for the command.
     ...caveats.filter((it) => !it.includes("`tideline sync")),
     status.awaited,
+    ...other_programs.filter((it) => !it.is_newer).map((it) => it.message),
   ].filter((obstacle) => typeof obstacle === "string");
 }
 
@@ -143,7 +146,7 @@ function AtHub({ place, problem, detail, unposted, shortfall, receipt }: HubStat
     <p class="soft">
       {unposted
         ? `${count(unposted, "edit")} not yet left at the hub at ${place}${shortfall ? `: ${shortfall}` : ""}.`
-        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away, except the files of exhibits: those can be fetched only while someone who holds them is online. ${withoutKeys(receipt ?? "That does not mean that colleagues have collected it.")}`}
+        : `Everything is left at the hub at ${place}, sealed, for colleagues who are away, except that the files of exhibits travel apart. ${withoutKeys(receipt ?? "That does not mean that colleagues have collected it.")}`}
     </p>
   );
 }

@@ -83,10 +83,10 @@ function ChangeTrustees({ dossier }: Within) {
   );
 }
 
-export function voteOut(dossier: Dossier, person: Person) {
+export function voteOut(dossier: Dossier, person: Person, who = person.key) {
   openDialog(
     `Vote ${nameOf(person)} out`,
-    <Act dossier={dossier} act={{ vote_out: { who: person.key } }} action="Vote them out" />,
+    <Act dossier={dossier} act={{ vote_out: { who } }} action="Vote them out" />,
   );
 }
 

@@ -5,11 +5,12 @@ import { useEffect, useState } from "preact/hooks";
 import { Abridged } from "../parts/Abridged";
 import { Failure } from "../parts/Form";
 import { useAction, useAnswer, useTicks } from "../parts/hooks";
-import { Name, Sentence } from "../parts/Name";
+import { Name, Sentence, Signature } from "../parts/Name";
 import type { Events, Unread as News, UnreadDocument } from "../peer/types";
 import { count, listOf, nameOf } from "../words";
 import { Hunks } from "./Hunks";
 import type { Within } from "./Shell";
+import { Proposed } from "./Suggestions";
 
 /** Each comparison reads the whole history, so only so many are fetched at a time. */
 const DOCUMENTS_AT_A_TIME = 10;
@@ -91,6 +92,7 @@ export function Unread({ dossier }: Within) {
           {!document.is_new && (
             <Changes dossier={dossier} document={document.id} until={value!.version} />
           )}
+          <Suggested dossier={dossier} document={document} />
           <Remarks dossier={dossier} document={document} />
           <div class="buttons start">
             <button disabled={marking.isBusy} onClick={() => markRead(document.id)}>
@@ -160,6 +162,10 @@ function Heading({ dossier, document }: Within & { document: UnreadDocument }) {
     former_name && `It was called “${former_name}”.`,
     authors.length > 0 && `${listOf(authors.map(nameOf))} worked on it.`,
     excluded.length > 0 && `Some work by ${listOf(excluded.map(nameOf))} no longer counts.`,
+    ...document.answers.map(
+      (number, nth) =>
+        number > 0 && `${["Accepted", "Rejected"][nth]}: ${count(number, "suggestion")} of yours.`,
+    ),
   ];
   return (
     <>
@@ -186,6 +192,27 @@ function Changes({ dossier, document, until }: Within & { document: string; unti
       <Failure message={failure} />
       {value && <Hunks dossier={dossier} comparison={value} isBackward={false} />}
       {value?.is_cut_short && <p class="note">More has changed than can be listed here.</p>}
+    </>
+  );
+}
+
+function Suggested({ dossier, document }: Within & { document: UnreadDocument }) {
+  return (
+    <>
+      {document.suggestions.map((it) => (
+        <p class="said">
+          <Signature signer={it.author} claimed={it.claimed_author} />{" "}
+          <a href={dossier.link("write", { document: document.id, at: it.at, length: it.delete })}>
+            suggests
+          </a>
+          : <Proposed suggestion={it} />
+        </p>
+      ))}
+      {document.unlisted_suggestions > 0 && (
+        <p class="note">
+          Open the document to see {count(document.unlisted_suggestions, "more suggestion")}.
+        </p>
+      )}
     </>
   );
 }

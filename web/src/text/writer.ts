@@ -182,6 +182,8 @@ export class Writer {
         this.recall();
         return this.proceed();
       case "stale":
+        // Nothing may be left to send, and so no "saved" may come to say that the peer answers.
+        if (this.obstacle.value === "unreachable") this.obstacle.value = null;
         this.recall();
         return this.proceed();
       case "refused":

@@ -2,7 +2,7 @@
 
 import type { Dossier } from "../peer/dossier";
 import type { Charter, Person, Standing } from "../peer/types";
-import { listOf, nameOf } from "../words";
+import { isCard, listOf, nameOf } from "../words";
 
 export const WHAT_A_CHARTER_IS =
   "A charter is the signed list of the trustees, who have the last word on who is removed. " +
@@ -69,10 +69,13 @@ export class Voice {
     return people.filter(({ is_trustee }) => is_trustee).map(({ person }) => person);
   }
 
-  /** What someone is in this dossier, as a clause. */
-  standing(key: string): string {
-    const person = this.dossier.person(key);
-    const profile = this.dossier.people.value.people.find((it) => it.person.key === key);
+  /** What the owner of a key or a card is in this dossier, as a clause. */
+  standing(who: string): string {
+    const profile = this.dossier.people.value.people.find(
+      (it) => it.person.key === who || (it.card === who && !it.same_person_as),
+    );
+    const person = this.dossier.person(profile?.person.key ?? who);
+    if (!profile && isCard(who)) return "this card is new to this dossier";
     if (!profile) return `${this.is(person)} not in this dossier`;
     const { standing, may_lapse, is_trustee } = profile;
     if (may_lapse) return `${this.is(person)} out by a removal that holds ${UNLESS_IT_LAPSES}`;

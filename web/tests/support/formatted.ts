@@ -3,7 +3,7 @@
 import type { Text } from "@codemirror/state";
 import { type Paragraph, paragraphsOf } from "../../src/export/paragraphs";
 import { Formatting, type RichText } from "../../src/format/formatting";
-import { itemLabel } from "../../src/format/numbering";
+import { labelOf } from "../../src/format/numbering";
 import { toFormatting } from "../../src/format/wire";
 import { textOf } from "../../src/text/units";
 import type { Laptop } from "./laptop";
@@ -49,8 +49,8 @@ export async function saved(office: Office, laptop: Laptop, name = DOCUMENT): Pr
 
 /** Each paragraph as it is read, with the label of an item before it. */
 export function lines(rich: RichText): string[] {
-  return paragraphsIn(rich).map(({ style, number, runs }) => {
-    const label = style.kind === "number" ? `${itemLabel(style.depth, number!)} ` : "";
-    return label + runs.map(({ text }) => text).join("");
+  return paragraphsIn(rich).map(({ clause, runs }) => {
+    const label = clause ? `${labelOf(clause)} ` : "";
+    return label + runs.map(({ text, reference }) => reference?.reading ?? text).join("");
   });
 }

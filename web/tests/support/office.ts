@@ -28,8 +28,8 @@ export class Office {
 
   constructor(private readonly browser: Browser) {}
 
-  async laptop(name: string, home = join(this.folder, name)): Promise<Laptop> {
-    const laptop = new Laptop(name, home);
+  async laptop(name: string, home = join(this.folder, name), kind = Laptop): Promise<Laptop> {
+    const laptop = new kind(name, home);
     this.laptops.push(laptop);
     await laptop.up();
     return laptop;

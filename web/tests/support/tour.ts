@@ -112,7 +112,15 @@ export async function tour(
       new Blob([new Uint8Array(bytes)]),
     );
   await visit(page, "Exhibits");
-  await visit(page, "Deed of sale.pdf");
+  // Each slash in the tail makes a folder.
+  const tree = page.getByRole("list", { name: "Exhibits", exact: true });
+  const [closed, listed] = [tree.locator(".twig[aria-expanded=false]"), tree.getByRole("link")];
+  const unfold = async () => {
+    if (await closed.count()) await closed.first().click();
+    return listed.count();
+  };
+  await expect.poll(unfold, { intervals: [50], timeout: 60_000 }).toBe(2);
+  await tree.locator("> li", { hasText: "Deed of sale.pdf" }).getByRole("link").click();
   await expect(page.locator(".preview canvas")).toBeVisible();
   await stop("exhibit", page);
   await visit(page, "All exhibits");

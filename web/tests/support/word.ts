@@ -12,9 +12,8 @@ export function readWord(
   body: string,
   others: Record<string, string> = {},
   verbatim: Record<string, string> = {},
-  acceptsChanges = false,
 ) {
-  return fromDocx(wordFile(body, others, verbatim), acceptsChanges);
+  return fromDocx(wordFile(body, others, verbatim));
 }
 
 export function wordFile(

@@ -60,6 +60,9 @@ struct TextChange {
     insert: String,
 }
 
+/// A client has nothing to say, and the socket clears its whole buffer each time that it looks.
+const READ_BYTES: usize = 256;
+
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Interest {
@@ -89,7 +92,7 @@ pub(crate) async fn changes(
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Failure> {
     let (events, operations) = service.watch(&dossier).await?;
-    Ok(upgrade.on_upgrade(move |socket| async move {
+    Ok(upgrade.read_buffer_size(READ_BYTES).on_upgrade(move |socket| async move {
         _ = tell(socket, events, interest, Notice::Watching { operations }).await;
     }))
 }

@@ -1,4 +1,4 @@
-//! The routes for versions, comments, search and what is unread.
+//! The routes for versions, comments and what is unread.
 
 use axum::{
     Json,
@@ -10,8 +10,8 @@ use tideline::{
     Limit, Position, Service, Signed, Viewed,
     content::Document,
     editor::{
-        self, Commentary, Comparison, Disclosure, Filing, Hit, MarkRead, NamedVersion, Reach,
-        Stint, Thread, Unread, Version, Versioning, Wanted,
+        self, Commentary, Comparison, Disclosure, Filing, MarkRead, NamedVersion, Reach, Stint,
+        Thread, Unread, Version, Versioning,
     },
 };
 use utoipa_axum::router::OpenApiRouter;
@@ -28,7 +28,6 @@ pub(super) fn routes() -> OpenApiRouter<Service> {
         .routes(routes!(version))
         .routes(routes!(comparison))
         .routes(routes!(own_work))
-        .routes(routes!(search))
         .routes(routes!(stints))
         .routes(routes!(last_excluded))
         .routes(routes!(unread, mark_read))
@@ -133,18 +132,6 @@ async fn own_work(
     Path((dossier, document)): Path<(String, String)>,
 ) -> Result<Response, Failure> {
     as_json(editor::own_work(&service, &dossier, document).await?).await
-}
-
-/// The places where some words appear: first where they are together, and then where they are apart.
-/// In each of those, deleted documents come last.
-#[utoipa::path(get, path = "/api/dossiers/{dossier}/search",
-    params(("dossier" = String, Path), Wanted), responses((status = OK, body = Vec<Hit>)))]
-async fn search(
-    State(service): State<Service>,
-    Path(dossier): Path<String>,
-    Query(wanted): Query<Wanted>,
-) -> Result<Response, Failure> {
-    as_json(editor::search(&service, &dossier, wanted).await?).await
 }
 
 /// Someone's latest stints that count, newest first.

@@ -12,20 +12,28 @@ use axum::{
 use futures_util::{Stream, TryStreamExt};
 use tideline::{
     Limit, Service, Signed,
-    exhibits::{self, Asking, Attached, ExhibitChange, Exhibits, ExhibitsRead, Fetched, Naming},
+    exhibits::{
+        self, Asking, Attached, AttachedMany, Branch, Branching, ExhibitChange, Exhibits,
+        ExhibitsRead, Fetched, FetchedMany, Leaving, Naming, Selection,
+    },
 };
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::{Answer, Failure};
 
 const ATTACH: &str = "/api/dossiers/{dossier}/attach";
+const ATTACH_MANY: &str = "/api/dossiers/{dossier}/attach-many";
 const BUNDLED: &str = "/api/dossiers/{dossier}/bundled-exhibits";
 /// The routes whose bodies are read as they come.
-pub(crate) const STREAMED: [&str; 2] = [ATTACH, BUNDLED];
+pub(crate) const STREAMED: [&str; 3] = [ATTACH, ATTACH_MANY, BUNDLED];
 
 pub(super) fn routes() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(attach))
+        .routes(routes!(attach_many))
+        .routes(routes!(exhibit_tree))
+        .routes(routes!(leave_exhibits, leaving))
+        .routes(routes!(fetch_exhibits))
         .routes(routes!(write_bundled_exhibits, read_bundled_exhibits))
         .routes(routes!(change_exhibit, exhibits))
         .routes(routes!(fetch_exhibit))
@@ -43,6 +51,60 @@ async fn attach(
     body: Body,
 ) -> Answer<Attached> {
     Ok(Json(exhibits::attach(&service, &dossier, naming, parts(body)).await?))
+}
+
+/// Attaches many files. Each is a line of JSON with its `name` and its length in `bytes`, and then those bytes. One that was attached under that name before is passed over, so a request that failed can be made again.
+#[utoipa::path(post, path = ATTACH_MANY, params(("dossier" = String, Path)),
+    request_body(content(("application/octet-stream"))),
+    responses((status = OK, body = AttachedMany)))]
+async fn attach_many(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    body: Body,
+) -> Answer<AttachedMany> {
+    Ok(Json(exhibits::attach_many(&service, &dossier, parts(body)).await?))
+}
+
+/// How the user's exhibits stand at the hubs, if she has any to leave. This asks nobody.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/left-exhibits",
+    responses((status = OK, body = Option<Leaving>)))]
+async fn leaving(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Option<Leaving>> {
+    Ok(Json(exhibits::leaving(&service, &dossier).await?))
+}
+
+/// Leaves them, as a running peer does by itself, and answers when every hub has them or has failed.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/left-exhibits",
+    responses((status = OK, body = Option<Leaving>)))]
+async fn leave_exhibits(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+) -> Answer<Option<Leaving>> {
+    Ok(Json(exhibits::leave_exhibits(&service, &dossier).await?))
+}
+
+/// One folder of exhibits, or those that a filter finds.
+#[utoipa::path(get, path = "/api/dossiers/{dossier}/exhibit-tree",
+    params(("dossier" = String, Path), Branching), responses((status = OK, body = Branch)))]
+async fn exhibit_tree(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Query(asked): Query<Branching>,
+) -> Answer<Branch> {
+    Ok(Json(exhibits::exhibit_tree(&service, &dossier, asked).await?))
+}
+
+/// Fetches whatever is missing of many exhibits. A request that is abandoned keeps what has come.
+#[utoipa::path(post, path = "/api/dossiers/{dossier}/fetch-exhibits",
+    request_body = Selection, responses((status = OK, body = FetchedMany)))]
+async fn fetch_exhibits(
+    State(service): State<Service>,
+    Path(dossier): Path<String>,
+    Json(selection): Json<Selection>,
+) -> Answer<FetchedMany> {
+    Ok(Json(exhibits::fetch_exhibits(&service, &dossier, selection).await?))
 }
 
 /// Every sound segment that is here, of every file that any edit names. It follows a bundle's history.
@@ -93,12 +155,14 @@ async fn fetch_exhibit(
 
 /// The bytes of an exhibit that has been fetched. If the disk has damaged them, the answer breaks off.
 #[utoipa::path(get, path = "/api/dossiers/{dossier}/exhibits/{exhibit}/content",
+    params(("dossier" = String, Path), ("exhibit" = String, Path), exhibits::ByteRange),
     responses((status = OK, content(("application/octet-stream")))))]
 async fn exhibit_content(
     State(service): State<Service>,
     Path((dossier, exhibit)): Path<(String, String)>,
+    Query(range): Query<exhibits::ByteRange>,
 ) -> Result<Response, Failure> {
-    let (size_bytes, parts) = exhibits::exhibit_content(&service, &dossier, exhibit).await?;
+    let (size_bytes, parts) = exhibits::exhibit_content(&service, &dossier, exhibit, range).await?;
     // A colleague chose these bytes, so no browser may take them for a page, or keep them on its disk.
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream"),

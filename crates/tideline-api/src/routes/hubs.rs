@@ -1,4 +1,4 @@
-//! The routes for a dossier's hubs.
+//! The routes for a dossier's hubs, and for the pool from which a new one's are drawn.
 
 use axum::{
     Json,
@@ -8,6 +8,7 @@ use axum::{
 use tideline::{
     Service,
     hubs::{self, ChangeHubs, Hubs},
+    pool,
 };
 use utoipa_axum::router::OpenApiRouter;
 
@@ -15,7 +16,9 @@ use super::viewed::as_json;
 use crate::{Answer, Failure};
 
 pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(hubs, change_hubs))
+    OpenApiRouter::new()
+        .routes(routes!(hubs, change_hubs))
+        .routes(routes!(hub_pool, change_hub_pool))
 }
 
 /// The hubs of a dossier.
@@ -36,4 +39,19 @@ async fn change_hubs(
     Json(change): Json<ChangeHubs>,
 ) -> Answer<Hubs> {
     Ok(Json(hubs::change_hubs(&service, &dossier, change).await?))
+}
+
+/// The hubs of which each new dossier lists two, unless it is given others.
+#[utoipa::path(get, path = "/api/pool", responses((status = OK, body = Hubs)))]
+async fn hub_pool(State(service): State<Service>) -> Answer<Hubs> {
+    Ok(Json(pool::pool(&service).await?))
+}
+
+/// Adds and removes such hubs, and answers with the new pool.
+#[utoipa::path(post, path = "/api/pool", request_body = ChangeHubs, responses((status = OK, body = Hubs)))]
+async fn change_hub_pool(
+    State(service): State<Service>,
+    Json(change): Json<ChangeHubs>,
+) -> Answer<Hubs> {
+    Ok(Json(pool::change_pool(&service, change).await?))
 }

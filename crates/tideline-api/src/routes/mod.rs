@@ -1,6 +1,7 @@
 //! The routes, a file for each subject. Each takes a request apart, and hands it to the function of the
 //! same name in [`tideline`].
 
+mod backup;
 mod changes;
 mod content;
 mod damage;
@@ -12,9 +13,13 @@ mod hubs;
 mod live;
 mod moving;
 mod network;
+mod news;
+mod people;
 mod permissions;
 mod sealing;
+mod search;
 mod status;
+mod suggestions;
 mod viewed;
 
 pub(crate) use exhibits::STREAMED;
@@ -25,6 +30,7 @@ pub(crate) fn all() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(changes::changes))
         .routes(routes!(live::live))
+        .merge(backup::routes())
         .merge(content::routes())
         .merge(damage::routes())
         .merge(dossiers::routes())
@@ -34,7 +40,11 @@ pub(crate) fn all() -> OpenApiRouter<Service> {
         .merge(hubs::routes())
         .merge(moving::routes())
         .merge(network::routes())
+        .merge(people::routes())
+        .merge(news::routes())
         .merge(permissions::routes())
         .merge(sealing::routes())
+        .merge(search::routes())
         .merge(status::routes())
+        .merge(suggestions::routes())
 }

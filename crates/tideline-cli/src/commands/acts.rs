@@ -23,7 +23,7 @@ const IF_STOLEN: &str = "Beware: all that the old key has done stays. If it was 
 impl Context {
     pub async fn grant(&mut self, grant: Grant) -> Outcome {
         let Grant { dossier, key, role, name, motions: Motions { drop, uphold }, consent } = grant;
-        let is_whole_key = key.parse::<Key>().is_ok();
+        let is_whole_key = key.parse::<Key>().is_ok() || key.starts_with("tideline://");
         let act = Intention::Grant(api::Grant { who: key, role: role.into(), name, drop, uphold });
         let mut shown = None;
         if !self.console.json || (consent.plain.yes && !is_whole_key) {
@@ -99,7 +99,7 @@ impl Context {
 
     /// One dossier that refuses must not leave the person in all the others.
     async fn revoke_everywhere(&mut self, who: String, consent: Signing) -> Outcome {
-        let Dismissal { key, dossiers } = self
+        let Dismissal { who, dossiers, .. } = self
             .client
             .post(&format!("/api/preview-dismissal{}", consent.query()), &json!({ "who": who }))
             .await?;
@@ -110,7 +110,7 @@ impl Context {
             self.console.say(lines.map(|line| format!("  {line}")))?;
         }
         self.ask_to_sign(consent.plain).await?;
-        let act = Intention::Revoke(api::Revoke { who: key, since: None });
+        let act = Intention::Revoke(api::Revoke { who, since: None });
         let mut done = std::collections::BTreeMap::new();
         let (mut failures, mut hints) = (Vec::new(), Vec::new());
         for Prospect { dossier, consequences, problem, .. } in dossiers {

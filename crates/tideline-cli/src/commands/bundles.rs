@@ -38,18 +38,9 @@ impl Context {
         let PassageCount { passages: left_behind } =
             self.client.get(&within(&dossier, "excluded/before-move")).await?;
         let all: Vec<Summary> = self.client.get("/api/dossiers").await?;
-        let moved_to = all.into_iter().find(|it| it.id == dossier).and_then(|it| it.moved_to);
+        let moved_to = all.iter().find(|it| it.id == dossier).and_then(|it| it.moved_to.clone());
 
-        let mut draft = Draft::of_new(&path)?;
-        draft.write(&history)?;
-        let mut bytes = history.len() as u64;
-        if !no_exhibits {
-            let mut segments = self.client.stream(&within(&dossier, "bundled-exhibits")).await?;
-            while let Some(part) = next_chunk(&mut segments).await? {
-                draft.write(&part)?;
-                bytes += part.len() as u64;
-            }
-        }
+        let (draft, bytes) = self.draft_bundle(&dossier, &history, &path, no_exhibits).await?;
         let mut file = draft.reopen()?;
         file.seek(SeekFrom::Start(history.len() as u64)).map_err(|it| file_problem(&path, &it))?;
         let listed = exhibits.iter().map(|it| (it.name.clone(), it.blob.clone()));
@@ -59,8 +50,12 @@ impl Context {
             self.client.get(&within(&dossier, "exhibits")).await?;
         carried.left_out.extend(damaged_excluded.iter().cloned());
         draft.finish()?.publish()?;
+        let earlier = match left_behind {
+            0 => Vec::new(),
+            _ => self.write_earlier_bundles(&dossier, &all, &path, no_exhibits).await?,
+        };
 
-        let reply = json!({ "bytes": bytes, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to });
+        let reply = json!({ "bytes": bytes, "earlier": earlier, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to });
         if let Some(new) = moved_to {
             self.console.warn(&format!(
                 "this dossier has moved to {new:.12}, and no work that is done there is in this \
@@ -69,9 +64,10 @@ impl Context {
         }
         if left_behind > 0 {
             self.console.warn(&format!(
-                "this bundle lacks {} that damage stranded before the move, which only a bundle of the \
-                 earlier dossier carries; run `tideline restore --all` here, and write another",
-                count(left_behind, "passage")
+                "only a bundle of the earlier dossier can carry the {} that damage stranded before the move, \
+                 so keep {} with this one, and read all of them to restore it",
+                count(left_behind, "passage"),
+                list(&earlier, "and"),
             ));
         }
         self.console.report(&reply, |_| {
@@ -101,6 +97,61 @@ impl Context {
                     another; if nobody has it, take it off the list with --delete; if it is not \
                     wanted, add --allow-missing-exhibits";
         Err(Kind::Conflict.because(cause, hint))
+    }
+
+    /// Begins the file for a `history`, and says how long it is with the exhibits.
+    async fn draft_bundle(
+        &self,
+        dossier: &str,
+        history: &[u8],
+        path: &Path,
+        no_exhibits: bool,
+    ) -> Result<(Draft, u64), Problem> {
+        let (mut draft, mut bytes) = (Draft::of_new(path)?, history.len() as u64);
+        draft.write(history)?;
+        if !no_exhibits {
+            let mut segments = self.client.stream(&within(dossier, "bundled-exhibits")).await?;
+            while let Some(part) = next_chunk(&mut segments).await? {
+                draft.write(&part)?;
+                bytes += part.len() as u64;
+            }
+        }
+        Ok((draft, bytes))
+    }
+
+    /// Writes bundles beside `path` of the dossiers from which one was moved, as far back as any has stranded work.
+    async fn write_earlier_bundles(
+        &self,
+        dossier: &str,
+        all: &[Summary],
+        path: &Path,
+        no_exhibits: bool,
+    ) -> Result<Vec<String>, Problem> {
+        let (mut later, mut written) = (dossier, Vec::new());
+        while written.len() < all.len()
+            && let Some(old) = all.iter().find(|it| it.moved_to.as_deref() == Some(later))
+        {
+            let free = (1..).map(|nth| path.with_added_extension(format!("before-move-{nth}")));
+            let path = free.take(1000).find(|it| !it.exists()).unwrap_or_else(|| path.into());
+            let history = self.client.get_bytes(&within(&old.id, "bundle")).await?;
+            self.draft_bundle(&old.id, &history, &path, no_exhibits)
+                .await?
+                .0
+                .finish()?
+                .publish()?;
+            written.push(path.display().to_string());
+            let PassageCount { passages } =
+                self.client.get(&within(&old.id, "excluded/before-move")).await?;
+            if passages == 0 {
+                return Ok(written);
+            }
+            later = &old.id;
+        }
+        let cause = format!(
+            "{} was written, but lacks work that damage stranded before the move",
+            path.display()
+        );
+        Err(Kind::Conflict.because(cause, "run `tideline restore --all`, and write another"))
     }
 
     pub async fn read_bundle(&mut self, path: &Path) -> Outcome {

@@ -43,7 +43,7 @@ impl Context {
 
     /// Warns someone who is taking the text elsewhere, where no mark will go with it.
     pub async fn warn_of_collisions(&self, dossier: &str, reads: &str) -> Outcome {
-        let collisions = self.client.get(&within(dossier, "collisions")).await?;
+        let collisions = self.client.get(&within(dossier, "collisions?brief=true")).await?;
         let lines = summary(&collisions, reads);
         lines.iter().for_each(|line| self.console.warn(line));
         Ok(())
@@ -88,7 +88,9 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
     };
     let trouble = match collision.misplacement {
         Some(Misplacement::RaggedRow) => "a row does not fit its table's headings".into(),
-        Some(Misplacement::ShiftedRow) => "a row was made for other columns".into(),
+        Some(Misplacement::ShiftedRow) => {
+            "a row was made for other columns or under another first row".into()
+        }
         Some(Misplacement::StrayText) => "words have strayed into a new footnote or row".into(),
         Some(Misplacement::OrphanedText) => "words have outlived their own paragraph".into(),
         Some(Misplacement::BlankLine) => "a blank line may be missing or left over".into(),
@@ -98,6 +100,9 @@ fn with_wordings(collision: &Collision) -> Vec<String> {
         }
         Some(Misplacement::RepeatedDocument) => {
             "the same document was made on two laptops, and choosing a wording leaves one".into()
+        }
+        Some(Misplacement::OppositeAnswers) => {
+            "one person accepted a suggestion while another rejected it".into()
         }
         Some(Misplacement::ImportedFormats) => {
             "an import may have left striking, a footnote or a comment on the wrong words".into()

@@ -24,6 +24,7 @@ impl Context {
         self.console.report(&identity, |identity| vec![identity.key.clone()])?;
         if !self.console.json {
             self.console.warn(&format!("your fingerprint is: {}", identity.fingerprint));
+            self.console.warn(&format!("your address, for `join --all`, is: {}", identity.peer));
         }
         Ok(())
     }
@@ -99,23 +100,32 @@ impl Context {
     }
 
     pub async fn hubs(&self, dossier: &str, change: ChangeHubs) -> Outcome {
-        let path = within(dossier, "hubs");
+        let none = "No hub is listed, so laptops behind different routers cannot reach each other.";
+        self.list_hubs(&within(dossier, "hubs"), change, none).await
+    }
+
+    pub async fn pool(&self, change: ChangeHubs) -> Outcome {
+        let none = "The pool is empty, so a new dossier lists only the hubs that it is given.";
+        self.list_hubs("/api/pool", change, none).await
+    }
+
+    async fn list_hubs(&self, path: &str, change: ChangeHubs, none: &str) -> Outcome {
         let hubs: Hubs = match change.add.is_empty() && change.remove.is_empty() {
-            true => self.client.get(&path).await?,
-            false => self.client.post(&path, &change).await?,
+            true => self.client.get(path).await?,
+            false => self.client.post(path, &change).await?,
         };
         self.console.report(&hubs, |Hubs { hubs }| match hubs.is_empty() {
             false => hubs.clone(),
             true => vec![
-                "No hub is listed, so laptops behind different routers cannot reach each other."
-                    .into(),
+                none.into(),
                 "Run `tideline hub` on a public machine, and give what it prints to --add.".into(),
             ],
         })
     }
 
-    pub async fn sync(&mut self, dossier: &str, with: SyncWith) -> Outcome {
-        let synced = match self.request_sync(dossier, &with).await {
+    pub async fn sync(&mut self, dossier: &str, with: SyncWith, leaves_exhibits: bool) -> Outcome {
+        let leaves_exhibits = leaves_exhibits && with.with.is_none();
+        let mut synced = match self.request_sync(dossier, &with).await {
             Err(doubt) if doubt.kind == Kind::Pending && with.with.is_some() => {
                 let question =
                     format!("{}. Do you know that they are still a member?", doubt.cause);
@@ -132,9 +142,13 @@ impl Context {
             );
             return Err(Kind::Conflict.because(cause, hint));
         }
-        self.console.report(&synced, |Synced { digest, caveat, .. }| {
+        if leaves_exhibits && synced.has_files_due {
+            synced.exhibits = self.leave_exhibits(dossier).await?;
+        }
+        self.console.report(&synced, |Synced { digest, caveat, exhibits, .. }| {
             let done = caveat.as_deref().unwrap_or("Both are done.");
-            Vec::from_iter(digest.iter().map(|it| format!("{done} Your digest is {it:.16}.")))
+            let done = digest.iter().map(|it| format!("{done} Your digest is {it:.16}."));
+            done.chain(exhibits.iter().map(|it| it.message.clone())).collect()
         })
     }
 
@@ -142,7 +156,7 @@ impl Context {
     pub async fn explain_listening(&mut self, dossier: &str) -> Outcome {
         let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
         let Some(Listening { heard, .. }) = status.listening else { return Ok(()) };
-        let wait = "this home may be an old copy that has forgotten a removal, so your work in this \
+        let wait = "this home may be an old copy that has missed or forgotten a removal, so your work in this \
                     dossier waits until it has heard a second colleague or a hub";
         self.console
             .warn(&format!("{wait}, or you name one with `tideline sync --still-a-member`"));

@@ -6,7 +6,7 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
 };
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tideline_api::{Kind, Problem};
 use tideline_hub::{Config, Server, StartError};
 use tideline_platform::signals::Stops;
@@ -20,15 +20,15 @@ const USUAL_PORTS: [u16; 2] = [443, 7443];
 const USUAL_METRICS_PORT: u16 = 7435;
 const MAILBOXES: &str = "mailboxes.db";
 
-#[derive(Serialize)]
-struct Ready {
+#[derive(Serialize, Deserialize)]
+pub struct Ready {
     hub: String,
     listen: SocketAddr,
     metrics: String,
 }
 
 pub async fn run(home: &Home, passphrase: Option<&str>, options: Hub, console: Console) -> Outcome {
-    // A hub writes in its home without locking it.
+    // A hub writes in its home without taking the lock of a peer.
     if home.is_anothers() {
         return Err(tideline_store::Error::OtherUser(home.path()).into());
     }
@@ -80,6 +80,7 @@ async fn start(home: &Home, options: &Hub, console: Console) -> Result<Server, P
                 home.folder().join(MAILBOXES).for_changing().map_err(Problem::unexpected)?,
             ),
             capacity_bytes: u64::from(options.mailbox_gigabytes) << 30,
+            exhibit_bytes: (options.exhibit_gigabytes * f64::from(1 << 30)) as u64,
         };
         match Server::start(config).await {
             Ok(server) => {
@@ -123,6 +124,7 @@ fn explain(error: &StartError) -> Problem {
             cause,
             "give --listen an address of this machine; a port under 1024 needs root or CAP_NET_BIND_SERVICE",
         ),
+        StartError::Running => Kind::Conflict.because(cause, "stop that one, or give this one another --home"),
         StartError::Advertise => Kind::Invalid.because(cause, "check what was given to --advertise"),
         StartError::Store(_) => Kind::Failed.because(cause, "check the disk that holds this home"),
         StartError::Certificate(_) | StartError::Mailboxes(_) => Problem::unexpected(error),
@@ -147,12 +149,18 @@ async fn serve_metrics(
 fn greet(ready: &Ready, console: Console) -> Outcome {
     // Whatever waits at the other end of a pipe is a program.
     let json = console.json || !io::stdout().is_terminal();
-    Console { json }.report(ready, |Ready { hub, listen, metrics }| {
+    Console { json }.report(ready, |it| it.directions("Press Ctrl-C to stop."))
+}
+
+impl Ready {
+    /// What its operator needs to know. The last sentence is `how_it_ends`.
+    pub fn directions(&self, how_it_ends: &str) -> Vec<String> {
+        let Self { hub, listen, metrics } = self;
         vec![
             format!("Your hub is running. Port {} must be open for TCP and UDP.", listen.port()),
             "Whoever has its address can use it. An admin lists it for a dossier with:".into(),
             format!("  tideline hubs DOSSIER --add '{hub}'"),
-            format!("Its metrics are at {metrics}. Press Ctrl-C to stop."),
+            format!("Its metrics are at {metrics}. {how_it_ends}"),
         ]
-    })
+    }
 }

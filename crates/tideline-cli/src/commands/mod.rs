@@ -1,23 +1,32 @@
 //! What each command asks of the peer, and how it puts the answer.
 
 mod acts;
+mod autostart;
+mod backup;
 mod browser;
 mod bundles;
 mod collisions;
 mod consequences;
+mod cooperative;
 mod damage;
+mod devices;
 mod dossiers;
 mod editor_address;
 mod exhibits;
 mod folders;
 mod history;
 mod hub;
+mod hub_service;
 mod invitations;
 mod launch;
 mod moving;
+mod news;
 mod people;
 mod sealing;
+mod search;
+mod sources;
 mod status;
+mod suggestions;
 mod text;
 mod trustees;
 mod up;
@@ -28,11 +37,12 @@ use clap::CommandFactory;
 use tideline_api::{
     ChangeHubs, Intention, Naming, Problem, Propose, Repair, ReplaceKey, Subject, SyncWith, Vote,
     VoteOut,
+    people::{JoinAll, OfferAnswer},
 };
 use tideline_store::Home;
 
 use crate::{
-    arguments::{Arguments, Bundle, Command, Motions, Request},
+    arguments::{Arguments, BackupStep, Bundle, Command, DeviceStep, Motions, Request},
     client::Client,
     console::Console,
     home, passphrase, spool,
@@ -61,16 +71,45 @@ pub async fn run(arguments: Arguments, console: Console) -> Outcome {
             .await
         }
         Command::Launch(up) => launch::run(home, passphrase, up, console).await,
-        Command::Recover { phrase_file } => {
-            let phrase_file = phrase_file.as_deref();
-            home::keep_to(home, async |it| sealing::recover(it, phrase_file, passphrase, console))
-                .await
+        Command::Recover { phrase_file, backup } => {
+            let recover = async |home: &Home| {
+                let phrase = sealing::read_phrase(phrase_file.as_deref(), console)?;
+                let Some(folder) = backup else {
+                    return sealing::recover(home, &phrase, passphrase, console);
+                };
+                sealing::recover_backup(home, &folder, &phrase, passphrase, console)?;
+                ask(home, passphrase, Request::Backup { step: Some(BackupStep::Now) }, console)
+                    .await
+            };
+            home::keep_to(home, recover).await
+        }
+        Command::Autostart { switch } => {
+            home::keep_to(home, async |it| autostart::run(it, switch, console)).await
+        }
+        Command::Hub(options) if options.install => {
+            hub_service::install(&options, home.is_some(), console).await
         }
         Command::Hub(options) => {
             home::serve_in(home, true, console, async |it| {
                 hub::run(it, passphrase, options, console).await
             })
             .await
+        }
+        Command::Ask(Request::Device {
+            step: Some(DeviceStep::Link { peer, phrase_file, device, word }),
+        }) => {
+            let link = async |home: &Home| {
+                devices::link(home, (phrase_file.as_deref(), device, &peer), passphrase, console)
+                    .await?;
+                ask(
+                    home,
+                    passphrase,
+                    Request::Join { ticket: vec![peer], all: true, word },
+                    console,
+                )
+                .await
+            };
+            home::keep_to(home, link).await
         }
         Command::Ask(request) => {
             home::keep_to(home, async |it| ask(it, passphrase, request, console).await).await
@@ -124,6 +163,7 @@ impl Context {
         self.warn_of_half_copy(&request).await?;
         match request {
             Request::Open { dossier } => self.open_editor(dossier).await,
+            Request::Backup { step } => self.backup(step).await,
             Request::Id { name } => self.id(name).await,
             Request::Seal { dismiss: true, .. } => self.dismiss_earlier_backups().await,
             Request::Seal { new_passphrase_file, keychain, dismiss: false } => {
@@ -131,6 +171,8 @@ impl Context {
             }
             Request::List { dossier: None } => self.list_dossiers().await,
             Request::List { dossier: Some(dossier) } => self.list_documents(&dossier).await,
+            Request::News => self.news().await,
+            Request::Search(search) => self.search(search).await,
             Request::New(new) => self.create(new).await,
             Request::Invite(invite) => self.invite(invite).await,
             Request::Requests { dossier } => self.requests(&dossier).await,
@@ -141,7 +183,24 @@ impl Context {
             Request::Withdraw { dossier, name } => self.withdraw(&dossier, name).await,
             Request::Grant(grant) => self.grant(grant).await,
             Request::Ticket { dossier } => self.ticket(&dossier).await,
-            Request::Join { ticket, word } => self.join(ticket.join(" "), word).await,
+            Request::Join { ticket, all: false, word } => self.join(ticket.join(" "), word).await,
+            Request::Join { ticket, all: true, word } => {
+                self.join_all(JoinAll {
+                    peer: ticket.join(" "),
+                    still_a_member: word.still_a_member,
+                })
+                .await
+            }
+            Request::Device { step } => self.device(step).await,
+            Request::Onboard(request) => self.onboard(request).await,
+            Request::Steward(request) => self.steward(request).await,
+            Request::Office { cooperative, staff } => self.office(&cooperative, &staff).await,
+            Request::Offboard { who, report, consent } => self.offboard(who, report, consent).await,
+            Request::Audit { who, csv } => self.audit(who, csv).await,
+            Request::Offers { accept, decline, forget } => {
+                self.offers(OfferAnswer { accept, decline, forget }).await
+            }
+            Request::Pool { add, remove } => self.pool(ChangeHubs { add, remove }).await,
             Request::Hubs { dossier, add, remove } => {
                 self.hubs(&dossier, ChangeHubs { add, remove }).await
             }
@@ -214,18 +273,32 @@ impl Context {
             }
             Request::Permissions { dossier } => self.permission_history(&dossier).await,
             Request::Edit(edit) => self.edit(edit).await,
+            Request::Suggest(edit) => self.suggest(edit).await,
+            Request::Suggestions { dossier, document } => {
+                self.list_suggestions(&dossier, document).await
+            }
+            Request::Accept(which) => self.answer_suggestions(which, true).await,
+            Request::Reject(which) => self.answer_suggestions(which, false).await,
             Request::Cat { dossier, document } => self.cat(&dossier, &document).await,
             Request::Import(request) => self.import(request).await,
-            Request::Attach { dossier, file, name } => self.attach(&dossier, &file, name).await,
+            Request::Attach { dossier, file, name, hidden } if file.is_dir() => {
+                self.attach_folder(&dossier, &file, name, hidden).await
+            }
+            Request::Attach { dossier, file, name, .. } => self.attach(&dossier, &file, name).await,
             Request::Fetch { dossier, name, file } => self.fetch(&dossier, &name, &file).await,
             Request::Exhibits(request) => self.exhibits(request).await,
             Request::AcceptPart { dossier, who } => self.accept_part(&dossier, who).await,
             Request::Export { dossier, folder, force } => {
                 self.export(&dossier, &folder, force).await
             }
-            Request::Sync { dossier, with, force, word, yes: _ } => {
+            Request::Sync { dossier, with, force, word, no_exhibits, yes: _ } => {
                 let still_a_member = word.still_a_member;
-                self.sync(&dossier, SyncWith { with, force, still_a_member, vouch: None }).await
+                self.sync(
+                    &dossier,
+                    SyncWith { with, force, still_a_member, vouch: None },
+                    !no_exhibits,
+                )
+                .await
             }
             Request::Bundle(Bundle::Write(request)) => self.write_bundle(request).await,
             Request::Bundle(Bundle::Read { file }) => self.read_bundle(&file).await,

@@ -14,7 +14,8 @@ impl Context {
             let members: Members = self.client.get(&within(dossier, "members")).await?;
             return self.console.report(&members, |_| Vec::new());
         }
-        let People { people, quorum } = self.client.get(&within(dossier, "people")).await?;
+        let People { people: keys, quorum } = self.client.get(&within(dossier, "people")).await?;
+        let people = Vec::from_iter(keys.iter().filter(|it| it.same_person_as.is_none()).cloned());
         let row = |Profile { person, standing, may_lapse, is_trustee, is_you, .. }: &Profile| {
             let mark = |is: bool, word: &str| if is { word } else { "" }.to_owned();
             [
@@ -25,7 +26,20 @@ impl Context {
             ]
         };
         for (row, profile) in table(people.iter().map(row).collect()).into_iter().zip(&people) {
-            self.console.say([row, format!("    {}", profile.fingerprint)])?;
+            let fingerprint = profile.card_fingerprint.as_ref().unwrap_or(&profile.fingerprint);
+            self.console.say([row, format!("    {fingerprint}")])?;
+            let chief = &profile.person.key;
+            let mut hers = Vec::from_iter(
+                keys.iter()
+                    .filter(|it| it.same_person_as.as_ref().unwrap_or(&it.person.key) == chief),
+            );
+            hers.sort_by_key(|it| it.device);
+            self.console.say(hers.into_iter().filter_map(
+                |Profile { person, standing, device, is_you, .. }| {
+                    let this = if *is_you { ", this computer" } else { "" };
+                    Some(format!("    device {}: {:.16}, {standing}{this}", (*device)?, person.key))
+                },
+            ))?;
         }
         self.console.say(people.iter().any(|it| it.may_lapse).then(|| format!("* {MAY_LAPSE}")))?;
         let quorum = count(quorum, "trustee");

@@ -4,13 +4,16 @@ use std::{path::Path, time::Duration};
 
 use serde_json::json;
 use tideline_api::{
-    Assurance, Identity, Kind, Problem, RecoveryPhrase, Seal, check_passphrase, keychain,
+    Assurance, Identity, Kind, Problem, RecoveryPhrase, Seal, backup::Recovery, check_passphrase,
+    keychain,
 };
 use tideline_core::Signer;
 use tideline_store::{Home, record};
 
 use super::{Context, Outcome};
 use crate::{console::Console, passphrase};
+
+const UNSEALED: &str = "This home has no passphrase now. `tideline seal` gives it one.";
 
 impl Context {
     pub async fn seal(&mut self, new_passphrase_file: Option<&Path>, keychain: bool) -> Outcome {
@@ -76,21 +79,35 @@ fn lines_of(RecoveryPhrase { phrase, has_earlier }: &RecoveryPhrase) -> Vec<Stri
     [before, ""].map(String::from).into_iter().chain(rows).chain(after.map(String::from)).collect()
 }
 
-pub fn recover(
+pub fn read_phrase(file: Option<&Path>, console: Console) -> Result<String, Problem> {
+    match file {
+        Some(file) => passphrase::read(file),
+        None if console.is_attended() => passphrase::ask("The words of your recovery phrase"),
+        None => {
+            let hint = "put it in a file, and give that with --phrase-file";
+            Err(Kind::Invalid.because("no recovery phrase was given", hint))
+        }
+    }
+}
+
+/// Brings the key back, and leaves the backup in `folder` for the home's peer to take in.
+pub fn recover_backup(
     home: &Home,
-    phrase_file: Option<&Path>,
+    folder: &Path,
+    phrase: &str,
     passphrase: Option<&str>,
     console: Console,
 ) -> Outcome {
-    let phrase = match phrase_file {
-        Some(file) => passphrase::read(file)?,
-        None if console.is_attended() => passphrase::ask("The words of your recovery phrase")?,
-        None => {
-            let hint = "put it in a file, and give that with --phrase-file";
-            return Err(Kind::Invalid.because("no recovery phrase was given", hint));
-        }
-    };
-    let (seed, given) = RecoveryPhrase::read(&phrase)?;
+    let recovery = Recovery::prepare(folder, phrase, passphrase.map(String::from))?;
+    let replaced = recovery.carry_out(&home.lock(Duration::ZERO)?)?;
+    let aside = replaced.map(|it| format!("This home's earlier key is kept in {}.", it.display()));
+    let unsealed = passphrase.is_none().then(|| UNSEALED.into());
+    let back = "Your key is back. If someone may have your old laptop, have an admin run `tideline replace-key`.";
+    console.say([back.to_owned()].into_iter().chain(aside).chain(unsealed))
+}
+
+pub fn recover(home: &Home, phrase: &str, passphrase: Option<&str>, console: Console) -> Outcome {
+    let (seed, given) = RecoveryPhrase::read(phrase)?;
     passphrase.map(check_passphrase).transpose()?;
     // A new passphrase draws a disk key, which a phrase with no rescue words could not open.
     let drawn = (given.is_none() && passphrase.is_some()).then(rand::random);
@@ -111,7 +128,7 @@ pub fn recover(
         ));
     }
     if home.dossiers()?.is_empty() {
-        lines.push("For each dossier, `tideline join` a ticket from any colleague.".into());
+        lines.push("`tideline join --all` with a colleague's address fetches every dossier that you share.".into());
         lines.push(
             "Whoever has your old laptop may still act as you. Unless you know that nobody can, \
              make a new key in another home, and have an admin of each dossier run `tideline \
@@ -120,7 +137,7 @@ pub fn recover(
         );
     }
     if passphrase.is_none() {
-        lines.push("This home has no passphrase now. `tideline seal` gives it one.".into());
+        lines.push(UNSEALED.into());
     }
     let mut answer = json!({ "key": key, "replaced_key_in": replaced });
     if let Some(longer) = longer {

@@ -55,6 +55,9 @@ fn saved(status: &Status) -> Vec<String> {
     }
     lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
     lines.extend(status.caveats.iter().map(|caveat| format!("Copy     {caveat}")));
+    if status.awaits_hubs {
+        lines.push("Sending  nothing until a hub has said whether anyone has been removed".into());
+    }
     if let Some(awaited) = &status.awaited {
         lines.push(format!("Awaited  {awaited}"));
         lines.push(format!(
@@ -84,6 +87,7 @@ fn peers(status: &Status) -> Vec<String> {
     if let Some(Isolation { message, hint, .. }) = &status.isolation {
         lines.extend([format!("Peers    none. {message}"), format!("         {hint}")]);
     }
+    lines.extend(status.other_programs.iter().map(|it| format!("Version  {}", it.message)));
     lines.extend(status.hubs.iter().map(|it| format!("Hub      {}", hub(it))));
     lines
 }

@@ -43,7 +43,7 @@ impl Context {
         let path = within(dossier, &format!("texts/{}", segment(document)));
         let read: DocumentText = self.client.get(&path).await?;
         self.warn_of_misreadings(document, &read);
-        let path = within(dossier, &format!("collisions?document={}", read.document.id));
+        let path = within(dossier, &format!("collisions?brief=true&document={}", read.document.id));
         let marked = summary(&self.client.get(&path).await?, "will be printed reading");
         marked.iter().for_each(|line| self.console.warn(line));
         self.console.write_text(read.text.as_bytes())
@@ -55,8 +55,8 @@ impl Context {
         if let Some(first) = document.misleading_lines.first() {
             let lines = count(document.misleading_lines.len(), "line");
             self.console.warn(&format!(
-                "{name}: plain text leaves out the striking of words or the number of an item \
-                 in {lines}, from line {first}; the editor's export to Word keeps them"
+                "{name}: plain text leaves out the striking of words, the number of an item or that \
+                 which a § refers to, in {lines}, from line {first}; the editor's export to Word keeps them"
             ));
         }
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::Serialize;
-use tideline_api::{Entry, Kind, Problem, Server, Service, keychain, parse_hub};
+use tideline_api::{Entry, Kind, Problem, Server, backup, keychain, parse_hub};
 use tideline_node::{Network, Peer};
 use tideline_platform::signals::Stops;
 use tideline_store::{Home, LockedHome};
@@ -25,6 +25,8 @@ use crate::{
 const USUAL_LISTEN: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 7433);
 const USUAL_API: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7434);
 const UNSEALING_CHECK: Duration = Duration::from_secs(1);
+/// Time for the answer to a request that stops the peer to reach the browser.
+const LAST_ANSWER: Duration = Duration::from_millis(500);
 const KEYCHAIN_RETRY: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
@@ -54,7 +56,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
         home::mend_seal(home, None, console).await?;
         match home::unlock_by_keychain(home, None).await {
             // At login a service can start before the keychain does.
-            Err(problem) if !is_watched && keychain::is_absent(&problem) => {
+            Err(problem) if (up.at_login || !is_watched) && keychain::is_absent(&problem) => {
                 console.alarm(&problem.cause, "nothing syncs until its service is started");
                 return Err(start_again().await);
             }
@@ -73,16 +75,21 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     if up.trust_other_users {
         server.trust_other_users();
     }
-    editor_address::remember(home, up.api.filter(|it| it.port() == 0).unwrap_or(server.address()));
+    server.note_options(up.lasting_options());
+    let editor = up.api.filter(|it| it.port() == 0).unwrap_or(server.address());
+    editor_address::remember(home, editor);
     let was_locked = asks_in_browser && home.needs_passphrase()?;
+    let mut stops = Stops::of_service().map_err(Problem::unexpected)?;
     let turn = if was_locked {
         drop(turn);
-        ask_in_browser(&server, home, shows_editor && is_watched, console).await?;
+        tokio::select! {
+            asked = ask_in_browser(&server, home, shows_editor && is_watched, console) => asked?,
+            _ = stops.next() => return Ok(()),
+        }
         take_turn(home).await?
     } else {
         turn
     };
-    let mut stops = Stops::of_service().map_err(Problem::unexpected)?;
     let relay = up.relay.as_deref().map(parse_hub).transpose()?;
     let peer = Peer::open(turn)?;
     peer.tie_earlier_moves().await;
@@ -92,7 +99,7 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     peer.set_roaming(!up.manual);
     peer.resume();
     tokio::spawn(crate::allocator::release_after_closings(peer.clone()));
-    let service = Service::new(peer.clone());
+    let service = crate::reading::service(&peer);
 
     let listen = bind(up.listen, USUAL_LISTEN, async |listen| {
         let advertise = up.advertise;
@@ -106,21 +113,35 @@ pub async fn run(home: &Home, passphrase: Option<&str>, up: Up, console: Console
     let api = format!("http://{}", access.address);
     let ready = Ready { key: peer.key().to_string(), listen, api, token: access.token.clone() };
     let opens_browser = !up.no_open && !was_locked;
-    if is_watched {
+    if up.at_login {
+        // Nobody is waiting for it, and the token is not for the session's log.
+    } else if is_watched {
         greet(&ready, &server.offer_entry(home)?, opens_browser, console)?;
     } else {
         // Its log may be on a full disk too.
         let said = Console { json: true }.report(&ready, |_| Vec::new());
         said.unwrap_or_else(|problem| console.complain(&problem));
     }
+    let recovery = async {
+        let recovery = backup::await_recovery(&service).await;
+        sleep(LAST_ANSWER).await;
+        recovery
+    };
     let outcome = tokio::select! {
-        outcome = server.serve(service, access.clone()) => outcome,
+        outcome = server.serve(service.clone(), access.clone()) => outcome.map(|()| None),
+        never = Box::pin(backup::keep_backing_up(&service)) => match never {},
+        never = Box::pin(tideline_api::keep_notes(&service)) => match never {},
+        recovery = recovery => Ok(Some(recovery)),
         never = home::keep_announcing(home, &access) => match never {},
-        _ = stops.next() => Ok(()),
+        _ = stops.next() => Ok(None),
     };
     let withdrawn = home::withdraw(home);
     peer.shut_down().await;
-    outcome.and(withdrawn)
+    let Some(recovery) = outcome? else { return withdrawn };
+    recovery.carry_out(peer.home())?;
+    // The earlier key has taken its records with it.
+    editor_address::remember(home, editor);
+    Err(Problem::unexpected(tideline_platform::process::start_again()))
 }
 
 async fn ask_in_browser(server: &Server, home: &Home, opens_it: bool, console: Console) -> Outcome {

@@ -198,5 +198,6 @@ fn backups_pass_once_an_admin_has_repeated_the_removal_that_her_disk_lost() -> R
     ann.sync("d", &bob)?;
     assert_eq!(nightly(&sandbox, &ann, &ann, "tuesday")?, ("whole".into(), true));
     assert_eq!(nightly(&sandbox, &bob, &ann, "wednesday")?, ("whole".into(), true));
+    assert_eq!(ann.json("verify tuesday")?["omissions"]["lacked_revocations"], 0);
     Ok(())
 }

@@ -7,7 +7,11 @@ use serde_json::Value;
 use tideline_harness::{Laptop, Sandbox};
 use tideline_store::Home;
 
-use crate::{colleague, founder, proofs::lose_proofs, refusal};
+use crate::{
+    colleague, founder,
+    proofs::{lose_proofs, lose_spares},
+    refusal,
+};
 
 /// Where a piece of a block has its position, and where its body begins.
 const POSITION_AT: usize = 20;
@@ -33,8 +37,12 @@ fn flip(laptop: &Laptop, nth_last: usize, bytes: usize) -> Result<()> {
     Ok(fs::write(path, file)?)
 }
 
-/// Damages a block beyond repair.
+/// Damages a block beyond repair, with any spare of a removal that it holds.
 pub fn ruin(laptop: &Laptop, nth_last: usize) -> Result<()> {
+    ruin_block_alone(laptop, nth_last).and_then(|()| lose_spares(laptop))
+}
+
+pub fn ruin_block_alone(laptop: &Laptop, nth_last: usize) -> Result<()> {
     flip(laptop, nth_last, 16)
 }
 

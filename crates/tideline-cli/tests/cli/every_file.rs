@@ -86,7 +86,7 @@ struct Scene<'a> {
     /// The words that she was told were saved.
     saved: Vec<&'static str>,
     extra: Extra,
-    _hub: Option<HubProcess>,
+    hub: Option<HubProcess>,
 }
 
 impl<'a> Scene<'a> {
@@ -97,7 +97,7 @@ impl<'a> Scene<'a> {
         let hub = (extra == Extra::Furniture).then(|| furnish(sandbox, &ann)).transpose()?;
         let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
         let saved = vec!["The tide"];
-        let mut scene = Self { ann, mal, id, disk, older, saved, extra, _hub: hub };
+        let mut scene = Self { ann, mal, id, disk, older, saved, extra, hub };
         scene.start()?;
         scene.save("Before.")?;
         if extra == Extra::Junk {
@@ -168,6 +168,8 @@ impl<'a> Scene<'a> {
         let is_verified = self.ann.run(&format!("verify {}", self.id)).is_ok();
         drop(self.ann.take_process());
         self.disk.heal()?;
+        // It would give a lost exhibit back, and so hide whether that loss was told.
+        drop(self.hub.take());
         Ok(is_verified)
     }
 

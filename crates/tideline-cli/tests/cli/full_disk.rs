@@ -1,11 +1,13 @@
 //! When room is made on a full disk, all goes on by itself.
 
 use std::{
-    thread::sleep,
+    collections::BTreeSet,
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
+use serde_json::{Value, json};
 use tideline_disk_faults::Disk;
 use tideline_harness::{HubProcess, Laptop, Sandbox};
 
@@ -140,4 +142,38 @@ fn an_anchor_that_could_not_be_written_is_written_once_it_can_be() -> Result<()>
 
     disk.heal()?;
     within_ten_seconds(|| Ok(anchor.exists()))
+}
+
+/// Edits that wait for each other are saved with one write, so a disk that refuses it must refuse them all.
+#[test]
+fn of_edits_that_are_sent_at_once_just_those_that_were_confirmed_outlast_a_full_disk_and_a_power_cut()
+-> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let path = format!("/dossiers/{}/edit", ann.field("status d", "dossier")?);
+    let disk = Disk::new(ann.home(), &sandbox.path().join("control"))?;
+    ann.up_with(|command| disk.attach(command))?;
+    let api = ann.process()?.api().clone();
+    let mut confirmed = BTreeSet::from_iter(ann.run("cat d notes")?.chars());
+    let mut letters = 'α'..;
+    for is_full in [false, true, false, true, false] {
+        disk.set_full(is_full)?;
+        let save = |letter| {
+            let edit = json!({"document": "notes", "at": 0, "insert": letter});
+            api.post::<Value>(&path, &edit).ok().map(|_| letter)
+        };
+        let saved = thread::scope(|scope| {
+            let typists =
+                Vec::from_iter(letters.by_ref().take(32).map(|it| scope.spawn(move || save(it))));
+            Vec::from_iter(typists.into_iter().filter_map(|it| it.join().ok()?))
+        });
+        assert!(is_full || saved.len() == 32, "{saved:?}");
+        confirmed.extend(saved);
+        assert_eq!(BTreeSet::from_iter(ann.run("cat d notes")?.chars()), confirmed);
+    }
+    let text = ann.run("cat d notes")?;
+    drop(ann.take_process());
+    disk.cut_power()?;
+    assert_eq!(ann.run("cat d notes")?, text);
+    Ok(())
 }

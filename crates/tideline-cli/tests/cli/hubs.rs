@@ -56,6 +56,32 @@ fn two_homes<'a>(sandbox: &'a Sandbox, hubs: &[&HubProcess]) -> Result<(Laptop<'
 }
 
 #[test]
+fn a_new_dossier_lists_two_hubs_of_the_pool_unless_it_is_given_its_own() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, [own, pool @ ..]) =
+        (Laptop::new(&sandbox, "Ann")?, [1, 2, 3, 4].map(|it| format!("http://127.0.0.{it}:9/")));
+    ann.run(&format!("pool --add {}", pool.join(" --add ")))?;
+    assert!(ann.run("pool --add nonsense").is_err());
+    assert_eq!(ann.json("pool")?["hubs"], json!(pool));
+    ann.run("new spread")?;
+    let listed: Vec<String> = serde_json::from_value(ann.json("hubs spread")?["hubs"].take())?;
+    assert!(listed.len() == 2 && listed.iter().all(|it| pool.contains(it)), "{listed:?}");
+    ann.run(&format!("new apart --hub {own}"))?;
+    assert_eq!(ann.json("hubs apart")?["hubs"], json!([own]));
+    Ok(())
+}
+
+#[test]
+fn a_second_hub_does_not_start_on_the_same_home_until_the_first_has_gone() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let first = HubProcess::start(&sandbox, "hub")?;
+    let second = HubProcess::start(&sandbox, "hub").err().context("two hubs are running")?;
+    assert!(format!("{second:#}").contains("another hub is running on this home"), "{second:#}");
+    drop(first);
+    HubProcess::start(&sandbox, "hub").map(drop)
+}
+
+#[test]
 fn two_homes_share_a_dossier_through_its_hub_and_again_once_that_has_restarted() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let hub = relay_only(&sandbox, "hub")?;

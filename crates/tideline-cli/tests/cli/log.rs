@@ -21,7 +21,10 @@ fn assert_the_model_agrees(laptop: &Laptop) -> Result<usize> {
 
     assert_eq!(json!(Vec::from_iter(excluded)), json!(outcome.excluded), "{log}");
     let members = json!({ "members": outcome.members, "removed": outcome.removed });
-    assert_eq!(laptop.json("members d")?, members, "{log}");
+    let mut shown = laptop.json("members d")?;
+    let people = shown.as_object_mut().and_then(|it| it.remove("people"));
+    assert_eq!(shown, members, "{log}");
+    assert_eq!(people.and_then(|it| it.as_array().map(Vec::len)), Some(outcome.members.len()));
     let status = laptop.json("status d")?;
     assert_eq!(status["operations"], lines.len());
     assert_eq!(status["excluded"], outcome.excluded.len());

@@ -276,6 +276,11 @@ fn the_mailbox_is_reached_through_the_relay_where_its_own_port_is_not() -> Resul
     let _black_hole = UdpSocket::bind(("127.0.0.1", port))?;
     let hub = HubProcess::start(&sandbox, "hub")?;
     write(&ann, "Relayed. ")?;
+    // This is too long for the link, so it needs a connection to the mailboxes.
+    for _ in 0..2 {
+        let noise = String::from_iter((0..6000).map(|_| format!("{:016x}", rand::random::<u64>())));
+        ann.run(&format!("edit d scan --at 0 --insert {noise}"))?;
+    }
     for laptop in [&mut ann, &mut ben] {
         // A laptop that advertises an address punches no holes.
         laptop.up_with(|command| command.args(["--manual", "--advertise", "127.0.0.1:9"]))?;
@@ -283,7 +288,8 @@ fn the_mailbox_is_reached_through_the_relay_where_its_own_port_is_not() -> Resul
         laptop.down()?;
     }
     assert_eq!(agreed_text(&[&ann, &ben])?, "Relayed. The tide");
-    assert!(hub.metric("sent_bytes_total")? > 1000);
+    assert_eq!(ben.run("cat d scan")?, ann.run("cat d scan")?);
+    assert!(hub.metric("sent_bytes_total")? > 64_000);
     Ok(())
 }
 

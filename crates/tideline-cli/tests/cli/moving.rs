@@ -40,7 +40,11 @@ fn a_move_takes_the_text_and_the_people_and_leaves_the_history() -> Result<()> {
     assert_eq!(id_of(&ben)?, new, "the name goes with the work");
     let roles =
         json!({ &ann.key: "admin", &ben.key: "admin", &dee.key: "editor", &eve.key: "reader" });
-    assert_eq!(ben.json("members d")?, json!({ "members": roles, "removed": {} }));
+    let people = [&ann, &ben, &dee, &eve].map(|it| json!({ "name": it.name, "keys": [it.key] }));
+    assert_eq!(
+        ben.json("members d")?,
+        json!({ "members": roles, "removed": {}, "people": people })
+    );
     assert_eq!(ben.json("trustees d")?["trustees"], json!([ben.key, ann.key]));
     assert!(!ben.run("log d")?.contains(&cat.key) && !ben.run("log d")?.contains(&fay.key));
 
@@ -370,6 +374,7 @@ fn a_damaged_copy_is_not_moved_until_it_is_mended() -> Result<()> {
         ann.run(line)?;
         ben.receive("d", &ann)?;
         fs::write(log, earlier)?;
+        crate::proofs::lose_spares(&ann)?;
         assert!(refusal(&ann, "move d --yes")?.contains("damaged"));
         assert_eq!(ann.json("list")?.as_array().map(Vec::len), Some(1));
 

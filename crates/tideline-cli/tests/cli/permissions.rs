@@ -92,7 +92,11 @@ fn a_senior_can_contest_a_removal() -> Result<()> {
     ann.receive("d", &ben)?;
     assert_eq!(concerns(&ann)?, ["removed"]);
     ann.run("contest d --yes")?;
-    let members = json!({ "members": { &ann.key: "admin" }, "removed": { &ben.key: "final" } });
+    let members = json!({
+        "members": { &ann.key: "admin" },
+        "removed": { &ben.key: "final" },
+        "people": [{ "name": "Ann", "keys": [ann.key] }],
+    });
     assert_eq!(ann.json("members d")?, members);
     Ok(())
 }

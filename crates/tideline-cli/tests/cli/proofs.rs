@@ -5,7 +5,11 @@ use std::fs;
 use anyhow::Result;
 use tideline_harness::{Laptop, Sandbox};
 
-use crate::{colleague, damage::ruin, founder, reads_news_at, standing};
+use crate::{
+    colleague,
+    damage::{ruin, ruin_block_alone},
+    founder, reads_news_at, standing,
+};
 
 /// Deletes the records whose names contain `part`.
 fn lose(laptop: &Laptop, part: &str) -> Result<()> {
@@ -18,6 +22,11 @@ pub fn lose_proofs(laptop: &Laptop) -> Result<()> {
     lose(laptop, ".proofs")
 }
 
+/// Leaves only the signed word of a removal whose block is lost too, and nothing from which it could be applied again.
+pub fn lose_spares(laptop: &Laptop) -> Result<()> {
+    lose(laptop, ".proofs.")
+}
+
 #[test]
 fn new_work_reaches_colleagues_with_the_proof_and_an_admin_settles_it_unmended() -> Result<()> {
     for lost_copy in [".nothing.", ".proofs.", ".proofs-copy."] {
@@ -26,7 +35,7 @@ fn new_work_reaches_colleagues_with_the_proof_and_an_admin_settles_it_unmended()
         let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
         let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
         ann.run("revoke d Eve --yes")?;
-        ruin(&ann, 0)?;
+        ruin_block_alone(&ann, 0)?;
         lose(&ann, lost_copy)?;
         ann.run("edit d notes --at 0 --insert 'New. '")?;
         bob.receive("d", &ann)?;
@@ -46,6 +55,61 @@ fn new_work_reaches_colleagues_with_the_proof_and_an_admin_settles_it_unmended()
 }
 
 #[test]
+fn the_only_copy_of_a_removal_counts_again_after_the_whole_log_is_lost() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let mut bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    eve.run("edit d notes --at 0 --insert 'Kept. '")?;
+    ann.receive("d", &eve)?;
+    ann.run("edit d notes --at 0 --insert 'Unsent. '")?;
+    ann.run("revoke d Eve --yes")?;
+    // Later loads, and later changes of permissions, must not leave it out.
+    ann.run("revoke d Bob --yes")?;
+    ann.run(&format!("grant d {} --role editor --yes", bob.key))?;
+    let id = ann.field("status d", "dossier")?;
+    fs::remove_file(ann.home().join(format!("dossiers/{id}.db")))?;
+
+    ann.receive("d", &bob)?;
+    bob.receive("d", &ann)?;
+    for holder in [&ann, &bob] {
+        assert_eq!(standing(holder, &eve)?, "final");
+        assert_eq!(holder.run("cat d notes")?, "Unsent. Kept. The tide");
+    }
+    bob.run("edit d notes --at 0 --insert 'Later. '")?;
+    bob.up_with(|command| command.arg("--manual"))?;
+    _ = eve.sync("d", &bob);
+    assert_eq!(eve.run("cat d notes")?, "Unsent. Kept. The tide");
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_has_fallen_bars_nobody_once_there_is_word_of_all_that_was_lost() -> Result<()> {
+    for has_proofs in [true, false] {
+        let sandbox = Sandbox::new()?;
+        let ann = founder(&sandbox)?;
+        let [ben, cat] = ["Ben", "Cat"].map(|name| colleague(&sandbox, &ann, name, "admin"));
+        let (ben, cat) = (ben?, cat?);
+        let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
+        colleague(&sandbox, &ann, "Eve", "editor")?;
+        [&ben, &cat].iter().try_for_each(|it| it.receive("d", &ann))?;
+        cat.run("revoke d Dee --yes")?;
+        ben.run("revoke d Cat --yes")?;
+        [&ann, &ben].iter().try_for_each(|it| it.receive("d", &cat))?;
+        ann.run("revoke d Eve --yes")?;
+        let id = ann.field("status d", "dossier")?;
+        fs::remove_file(ann.home().join(format!("dossiers/{id}.db")))?;
+        if has_proofs { lose_spares(&ann) } else { lose_proofs(&ann) }?;
+
+        ann.receive("d", &ben)?;
+        // Without the proofs, what she has lost may be a vote that upholds Dee's removal.
+        let barred = ann.json("status d")?["damage"]["barred"].to_string();
+        assert_eq!(barred.contains(&dee.key), !has_proofs, "{barred}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_proof_outlasts_the_whole_log_and_bars_nobody_else() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
@@ -57,7 +121,7 @@ fn a_proof_outlasts_the_whole_log_and_bars_nobody_else() -> Result<()> {
     bob.receive("d", &ann)?;
     let id = bob.field("status d", "dossier")?;
     fs::remove_file(bob.home().join(format!("dossiers/{id}.db")))?;
-    lose(&bob, ".notices")?;
+    lose(&bob, ".notices").and_then(|()| lose_spares(&bob))?;
 
     bob.receive("d", &cat)?;
     bob.run("edit d notes --at 0 --insert 'New. '")?;

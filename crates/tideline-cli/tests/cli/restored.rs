@@ -431,6 +431,39 @@ fn a_vote_begins_with_a_round_of_the_trustees() -> Result<()> {
 }
 
 #[test]
+fn so_it_does_with_no_peer_running() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    cat.up_with(|command| command.arg("--manual"))?;
+    ben.sync("d", &cat)?;
+    in_another_life(&sandbox, &ben, || {
+        ben.run(&format!("propose d {} --yes --despite-restore", as_trustees(&[&ann, &ben])))?;
+        cat.receive("d", &ben)
+    })?;
+    let said = refusal(&ben, &format!("propose d {} --yes", as_trustees(&[&ben, &cat])))?;
+    assert!(said.contains("forgotten a vote"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_peer_that_syncs_only_when_told_to_asks_the_trustees_for_a_forgotten_vote() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let [ann, mut ben, mut cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;
+    cat.up()?;
+    ben.sync("d", &cat)?;
+    in_another_life(&sandbox, &ben, || {
+        ben.run(&format!("propose d {} --yes --despite-restore", as_trustees(&[&ann, &ben])))?;
+        cat.receive("d", &ben)
+    })?;
+    ben.up()?;
+    let before = ben.field("status d", "digest")?;
+    let said = refusal(&ben, &format!("propose d {} --yes", as_trustees(&[&ben, &cat])))?;
+    assert!(said.contains("Cat") && said.contains("yet to arrive"), "{said}");
+    assert_eq!(ben.field("status d", "digest")?, before);
+    Ok(())
+}
+
+#[test]
 fn work_of_his_own_that_comes_in_a_bundle_shows_an_old_disk_too() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [ann, ben, cat] = trustees(&sandbox, ["Ann", "Ben", "Cat"])?;

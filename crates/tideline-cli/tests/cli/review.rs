@@ -142,3 +142,44 @@ fn imports_that_change_different_digits_of_one_figure_collide() -> Result<()> {
     assert!(listing.contains("cost 2,400 p") && listing.contains("cost 1,409 p"), "{listing}");
     Ok(())
 }
+
+#[test]
+fn a_suggestion_is_no_text_until_it_is_accepted_and_then_stands_once() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let ben = colleague(&sandbox, &ann, "Ben", "editor")?;
+    let cat = colleague(&sandbox, &ann, "Cat", "reader")?;
+    let quay = ben.field("suggest d notes --at 4 --delete 4 --insert quay", "op")?;
+    let stop = ben.field("suggest d notes --at 8 --insert .", "op")?;
+    let old = ben.field("suggest d notes --at 0 --insert 'Old: '", "op")?;
+    for line in ["notes --at 9 --insert x", "notes --at 0", "other --at 0 --insert x"] {
+        refusal(&ben, &format!("suggest d {line}"))?;
+    }
+    ann.receive("d", &ben)?;
+    cat.receive("d", &ann)?;
+    assert_eq!(ann.run("cat d notes")?, "The tide");
+    assert_eq!(ann.json("suggestions d")?["total"], 3);
+    assert!(cat.run("suggestions d")?.contains("│ [-tide-][+quay+]\n"));
+    refusal(&cat, &format!("accept d {quay}"))?;
+
+    ann.field(&format!("accept d {quay:.12}"), "op")?;
+    ann.field(&format!("reject d {stop}"), "op")?;
+    ben.run(&format!("accept d {quay} {stop}"))?;
+    refusal(&ben, &format!("reject d {quay}"))?;
+    ann.receive("d", &ben)?;
+    assert_eq!(ann.run("cat d notes")?, "The quay.");
+    let collisions = ann.json("collisions d")?;
+    assert_eq!(collisions["total"], 1, "{collisions}");
+    let id = collisions["listed"][0]["id"].as_str().context("no id")?;
+    ann.run(&format!("choose d {id:.12} 2"))?;
+    ben.receive("d", &ann)?;
+    assert_eq!(ben.run("cat d notes")?, "The quay");
+    assert_eq!(ben.json("collisions d")?["total"], 0);
+    assert_eq!(ben.json("suggestions d")?["listed"][0]["op"], old);
+
+    ann.run("move d --yes")?;
+    assert_eq!(ann.json("suggestions d")?["listed"][0]["claimed_author"], "Ben");
+    ann.run("accept d --all")?;
+    assert_eq!(ann.run("cat d notes")?, "Old: The quay");
+    Ok(())
+}

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Act, Batch, Deed, Dossier, Draft, NextLinks, Recorder, Splice,
-    merge::tables::may_shape_a_table, next_links::LastSigned,
+    merge::tables::may_shape_a_table, next_links::LastSigned, suggestions::Reliance,
 };
 use crate::{
     After, Anchor, Attribute, Char, Edit, Key, Links, Log, Op, Permission, Proof, Refusal, Signer,
@@ -24,7 +24,7 @@ use crate::{
 pub struct Author<'a> {
     draft: Draft<'a>,
     signer: &'a Signer,
-    claimed_at_s: u32,
+    pub(super) claimed_at_s: u32,
     links: NextLinks,
     /// The lapsed grants to the signer that nothing signed so far reaches.
     lapsed: Vec<Op>,
@@ -39,6 +39,7 @@ pub struct Author<'a> {
     inserted: Vec<Range<Char>>,
     /// The last format of each attribute that has been signed, by the root of its document.
     pub(super) formats: BTreeMap<(Char, Attribute), Op>,
+    pub(super) reliance: Reliance,
 }
 
 impl Dossier {
@@ -71,7 +72,7 @@ impl Dossier {
         for end in Vec::from_iter(branches.filter_map(|&branch| version.last(graph, branch))) {
             let next = graph.next_proven(end).and_then(|next| graph.proof(next));
             let proof = signer.prove(graph.id(end), next.map_or(0, |it| it.claimed_at_s));
-            graph.proofs.entry(end).or_insert(proof);
+            graph.keep_proof(end, proof, &mut Default::default());
         }
     }
 
@@ -99,6 +100,7 @@ impl Dossier {
             recorder,
             inserted: Vec::new(),
             formats: BTreeMap::new(),
+            reliance: Reliance::default(),
         };
         author.claim_lapsed(linked);
         author
@@ -142,6 +144,10 @@ impl<'a> Author<'a> {
 
     /// Signs the records and marks that are due before replacing a stretch with some text.
     pub(super) fn announce(&mut self, splice: &Splice, text: &str) -> Result<(), Refusal> {
+        self.rely_for_replacement(
+            &splice.deleted,
+            (!text.is_empty()).then_some(splice.anchor.char),
+        )?;
         let (dossier, drafted) = (&*self.draft.dossier, self.draft.added());
         let deleted = splice.deleted.iter().flat_map(|chars| [chars.start, chars.end - 1]);
         let touched = deleted.chain((!text.is_empty()).then_some(splice.anchor.char));
@@ -176,6 +182,7 @@ impl<'a> Author<'a> {
     /// Signs an edit.
     pub fn edit(&mut self, edit: &Edit) -> Result<Op, Refusal> {
         self.graph().check_references(edit)?;
+        self.rely_for(edit)?;
         if !self.lapsed.is_empty() {
             // What an edit refers to has a past of its own, which the permission heads need not reach.
             self.claim_lapsed(self.graph().references(edit));

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Block, Key, Log, Op, TextChange,
     graph::{BranchId, Graph},
-    pack::Witness,
+    pack::{Body, Witness},
     rule::{Ledger, Roster},
 };
 
@@ -20,6 +20,8 @@ pub struct Batch<'a> {
     draft: Draft<'a>,
     /// The operations of each block, with the signatures that it carries.
     blocks: Vec<(Range<Op>, Vec<Witness>)>,
+    /// The records of its one block, if they came in a form that can be stored.
+    received: Option<Body>,
     /// Who signed it on this replica, and what they must follow next if it is committed.
     pub(super) signed: Option<(Key, LastSigned)>,
 }
@@ -65,7 +67,16 @@ pub struct Preview {
 
 impl<'a> Batch<'a> {
     pub(super) fn new(draft: Draft<'a>, blocks: Vec<(Range<Op>, Vec<Witness>)>) -> Self {
-        Self { draft, blocks, signed: None }
+        Self { draft, blocks, received: None, signed: None }
+    }
+
+    /// Offers the body of the pack that it was read from. That is stored if it is exactly one block.
+    pub(crate) fn came_as(mut self, body: Option<Body>) -> Self {
+        let added = self.added();
+        let is_one_block = matches!(&self.blocks[..], [(ops, _)] if *ops == added);
+        self.received =
+            body.filter(|it| is_one_block && it.operations == added.end.0 - added.start.0);
+        self
     }
 
     /// The graph, with the batch's operations at its end.
@@ -101,8 +112,10 @@ impl<'a> Batch<'a> {
 
     /// What to store, with the operations in each block.
     pub fn blocks(&self) -> impl Iterator<Item = (Range<Op>, Block)> {
-        let blocks = self.blocks.iter();
-        blocks.map(|(ops, signed)| (ops.clone(), self.graph().encode_block(ops.clone(), signed)))
+        self.blocks.iter().map(|(ops, signed)| match &self.received {
+            Some(body) => (ops.clone(), Block { pack: body.in_rows(signed, &[]) }),
+            None => (ops.clone(), self.graph().encode_block(ops.clone(), signed)),
+        })
     }
 
     /// Decides the batch's permission operations, and changes nothing.

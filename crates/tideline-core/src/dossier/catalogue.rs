@@ -14,6 +14,7 @@ pub(crate) enum Subject {
     Title,
     Unfinished(Key),
     PersonName(Key),
+    KeyCard(Key),
     DocumentName(Op),
     DocumentDeleted(Op),
     Resolved(Op),
@@ -35,6 +36,7 @@ pub(crate) enum Subject {
     /// A digest of the version's name.
     Version([u8; 32]),
     Remark(Op),
+    ClaimedAuthor(Op),
 }
 
 impl Subject {
@@ -43,6 +45,7 @@ impl Subject {
             Setting::Title(_) => Self::Title,
             Setting::Unfinished(who, _) => Self::Unfinished(who),
             Setting::PersonName(who, _) => Self::PersonName(who),
+            Setting::KeyCard(ref card) => Self::KeyCard(card.keys()[0]),
             Setting::DocumentName(document, _) => Self::DocumentName(document),
             Setting::DocumentDeleted(document, _) => Self::DocumentDeleted(document),
             Setting::Resolved(comment, _) => Self::Resolved(comment),
@@ -59,6 +62,7 @@ impl Subject {
                 Self::Version(blake3::hash(name.as_bytes()).into())
             }
             Setting::Remark(remark, _) => Self::Remark(remark),
+            Setting::ClaimedAuthor(remark, _) => Self::ClaimedAuthor(remark),
             Setting::MovedTo(_) => Self::MovedTo,
             Setting::MovedFrom(_) => Self::MovedFrom,
             Setting::Waived(who, id) => Self::Waived(blake3::hash(&[who.0, id.0].concat()).into()),
@@ -91,6 +95,9 @@ pub(super) fn is_notable(effect: &Effect) -> bool {
             | Edit::Comment { .. }
             | Edit::Reply { .. }
             | Edit::Set { .. }
+            | Edit::Suggest(_)
+            | Edit::Answer(_)
+            | Edit::Rely(_)
             | Edit::Format(_) => true,
             // A snapshot holds the text and the index of collisions whole.
             Edit::Insert { .. }
@@ -115,16 +122,20 @@ pub(super) struct Catalogue {
     /// Those of the settings that [need an admin](Setting::needs_admin).
     pub admin_settings: Paged<Op>,
     pub formats: Paged<Op>,
-    /// The documents and comments.
+    /// The suggestions, their answers, and the reliances on those.
+    pub reviewing: Paged<Op>,
+    /// The id of the first wording of each suggestion.
+    originals: OrdMap<Op, OpId>,
+    /// The documents, the comments, and the first wordings of suggestions.
     pub by_id: OrdMap<OpId, Op>,
     /// Each reply, after the comment that began its thread.
     replies: OrdSet<(Op, Succession)>,
-    /// For each setting, format and reply: the first operation of its chain, and its distance from that.
+    /// For each setting, format, reply and rewording: the first operation of its chain, and its distance from that.
     chains: OrdMap<Op, (Op, u32)>,
 }
 
 impl Catalogue {
-    /// Indexes an operation, and says whether it can change the documents listed, a name or a comment.
+    /// Indexes an operation, and says whether it can change the documents listed, a name, a comment or a suggestion.
     pub fn take_in(&mut self, graph: &Graph, op: Op, effect: &Effect) -> bool {
         match effect {
             Effect::NewDocument { .. } => {
@@ -161,6 +172,17 @@ impl Catalogue {
                 self.formats.push(op);
                 return false;
             }
+            Effect::Edit(Edit::Suggest(suggested)) => {
+                match suggested.replaces {
+                    Some(earlier) => _ = self.chain(op, earlier),
+                    None => {
+                        self.originals.insert(op, graph.id(op));
+                        self.by_id.insert(graph.id(op), op);
+                    }
+                }
+                self.reviewing.push(op);
+            }
+            Effect::Edit(Edit::Answer(_) | Edit::Rely(_)) => self.reviewing.push(op),
             _ => return false,
         }
         true
@@ -174,6 +196,16 @@ impl Catalogue {
     /// The place of a setting or reply among the others of its subject or thread.
     pub fn succession(&self, graph: &Graph, op: Op) -> Succession {
         (self.chains.get(&op).map_or(0, |&(_, distance)| distance), graph.id(op), op)
+    }
+
+    /// The operation with which the chain of `op` begins.
+    pub fn first_of_chain(&self, op: Op) -> Op {
+        self.chains.get(&op).map_or(op, |&(first, _)| first)
+    }
+
+    /// The id of the first wording of a suggestion, which the graph might have to read from the disk.
+    pub fn id_of_wording(&self, original: Op) -> OpId {
+        self.originals.get(&original).copied().unwrap_or(EARLIEST.1)
     }
 
     /// Records that `op` follows `earlier`, and returns the first operation of their chain.

@@ -5,7 +5,9 @@ use std::{
     ops::Range,
 };
 
-use super::{View, catalogue::Subject, directory::number_namesakes, merge::collision::Trail};
+use super::{
+    Dossier, View, catalogue::Subject, directory::number_namesakes, merge::collision::Trail,
+};
 use crate::{Char, Edit, Key, Op, OpId, Setting, appearance, bits::stretches, graph::Effect};
 
 /// A document that is shown.
@@ -32,6 +34,8 @@ pub struct Remark<'a> {
     pub text: &'a str,
     /// The edit that gave it that text, if its author has reworded it.
     pub rewording: Option<Op>,
+    /// The name that a file gave its author, if it was imported from one.
+    pub claimed_author: Option<&'a str>,
 }
 
 /// A comment with its replies.
@@ -49,6 +53,18 @@ pub struct Thread<'a> {
     pub resolved: bool,
     /// What counts of the comment and its replies, in order. Never empty.
     pub remarks: Vec<Remark<'a>>,
+}
+
+impl Dossier {
+    /// [`Dossier::root_of`], for a great many characters.
+    pub fn roots(&self) -> impl FnMut(Char) -> Char {
+        self.text.roots()
+    }
+
+    /// How many characters all its documents show, the deleted ones included.
+    pub fn shown_count(&self) -> u32 {
+        self.text.total()
+    }
 }
 
 impl<'a> View<'a> {
@@ -219,6 +235,7 @@ impl<'a> View<'a> {
             author: self.graph().author(op),
             text: rewording.and_then(|(_, edit)| edit.text()).unwrap_or(text),
             rewording: rewording.map(|(op, _)| op),
+            claimed_author: self.name(Subject::ClaimedAuthor(op)),
         })
     }
 

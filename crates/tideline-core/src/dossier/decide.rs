@@ -44,13 +44,15 @@ pub(super) struct Verdicts {
     pub essential_entries: OnceLock<Vec<Entry>>,
     /// Worked out when first asked for, extended by new edits, and forgotten when a verdict changes.
     pub counted_edits: OnceLock<Cut>,
+    /// How many operations are decided. The graph has more while it holds a draft.
+    pub decided: u32,
     loads: Vec<Load>,
     pub walks: Walks,
 }
 
 store_fields!(Load { total, counted });
 store_fields!(Verdicts {
-    windows, loads; admin_windows, name_warnings, essential_entries, counted_edits, walks
+    windows, loads, decided; admin_windows, name_warnings, essential_entries, counted_edits, walks
 });
 
 impl Verdicts {
@@ -78,6 +80,7 @@ impl Dossier {
         if update.permissions || update.catalogue || self.graph.branches().len() > since.branches {
             self.verdicts.name_warnings = Arc::default();
         }
+        self.review_suggestions(filed, &revised);
         let Self { graph, directory, text, .. } = self;
         let mut documents = BTreeSet::new();
         text.refresh(|text, chars, show| {
@@ -102,6 +105,7 @@ impl Dossier {
         Arc::make_mut(&mut self.roster).catch_up(self.graph.ledger());
         let end = self.graph.end();
         self.revise(upheavals(&self.graph, 0), &mut Update::of(end..end, false));
+        self.review_suggestions(0, &Revised::new());
         self.text.refresh(|_, _, _| {});
         self.reindex(0, Revised::new(), BTreeSet::new());
     }
@@ -141,6 +145,7 @@ impl Dossier {
         }
         let revised = self.revise(news, &mut update);
         self.count_new(&update);
+        self.verdicts.decided = update.added.end.0;
         (update, revised)
     }
 
@@ -173,10 +178,10 @@ impl Dossier {
             let effect = piece.effect();
             verdicts.loads[piece.branch().index()].total += piece.size();
             collision_index.take_in(graph, &piece, &effect);
-            // Comments follow the text that they are on.
+            // Comments and suggestions follow the text that they are on.
             update.catalogue |=
                 matches!(effect, Effect::Edit(Edit::Moved(_) | Edit::MovedLines(_)))
-                    && catalogue.comments.len() > 0;
+                    && catalogue.comments.len() + catalogue.reviewing.len() > 0;
             if is_notable(&effect) {
                 notable.push(piece.first());
             }

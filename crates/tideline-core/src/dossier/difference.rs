@@ -1,12 +1,17 @@
 //! How a document differs between two versions. Characters have identities, so nothing is guessed.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    borrow::Cow,
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use super::View;
+use super::{Dossier, View, coverage::Windows, merge::collision::Chain};
 use crate::{
-    Char, Edit, Key, Log,
+    Char, Key, Log, Op,
     bits::stretches,
-    graph::{Effect, Piece},
+    graph::{BranchId, Cut, Piece},
     ranges::{covers, union},
 };
 
@@ -22,46 +27,75 @@ pub struct Difference {
 }
 
 /// Who has deleted which characters in one version, by edits that count.
-#[derive(Clone, Debug)]
-pub struct Deleters(BTreeMap<Key, Vec<Range<Char>>>);
+pub struct Deleters<'a> {
+    dossier: &'a Dossier,
+    version: Option<Cut>,
+    windows: Cow<'a, [Windows]>,
+    /// For each chain of deletions that has been read: what each person has deleted by it.
+    read: RefCell<BTreeMap<Chain, Deleted>>,
+}
 
-impl Deleters {
+type Deleted = BTreeMap<Key, Vec<Range<Char>>>;
+
+impl Deleters<'_> {
     /// Those who deleted a character. There are several if they did so concurrently.
-    pub fn of(&self, char: Char) -> impl Iterator<Item = Key> {
-        self.0.iter().filter(move |(_, deleted)| covers(deleted, char)).map(|(&key, _)| key)
+    pub fn of(&self, char: Char) -> impl Iterator<Item = Key> + use<> {
+        let (mut read, mut keys) = (self.read.borrow_mut(), BTreeSet::new());
+        for chain in self.dossier.chains_at(char) {
+            let deleted = read.entry(chain).or_insert_with(|| self.read_chain(chain));
+            keys.extend(deleted.iter().filter(|it| covers(it.1, char)).map(|it| *it.0));
+        }
+        keys.into_iter()
+    }
+
+    fn read_chain(&self, chain: Chain) -> Deleted {
+        let (graph, mut deleted) = (self.dossier.graph(), Deleted::new());
+        for deletion in self.dossier.deletions_in(chain) {
+            let (branch, seq) = graph.position(deletion.first());
+            let held = self.version.as_ref().map_or(u32::MAX, |it| it.end(branch));
+            let seqs = seq..held.min(seq + deletion.operations());
+            for counted in self.windows[branch.index()].within(seqs) {
+                let chars = deletion.by(counted.start - seq..counted.end - seq);
+                deleted.entry(graph.branch(branch).author).or_default().push(chars);
+            }
+        }
+        deleted.into_iter().map(|(key, chars)| (key, union(chars.into_iter()))).collect()
     }
 }
 
-impl View<'_> {
-    /// Who has deleted what. This reads every counted edit.
-    pub fn deleters(&self) -> Deleters {
-        let graph = self.graph();
-        let mut deleted = BTreeMap::<Key, Vec<Range<Char>>>::new();
-        for (id, branch) in graph.branches() {
-            for piece in self.counted(id).flat_map(|seqs| graph.pieces_on(id, seqs)) {
-                if matches!(
-                    piece.effect(),
-                    Effect::Erased { .. } | Effect::Edit(Edit::Delete { .. })
-                ) {
-                    deleted.entry(branch.author).or_default().extend(piece.chars());
-                }
-            }
-        }
-        Deleters(deleted.into_iter().map(|(key, chars)| (key, union(chars.into_iter()))).collect())
+impl<'a> View<'a> {
+    /// Who has deleted what. Only the deletions that are asked about are read.
+    pub fn deleters(&self) -> Deleters<'a> {
+        let (version, windows) = (self.version.clone(), self.windows.clone());
+        Deleters { dossier: self.dossier, version, windows, read: RefCell::default() }
     }
 
     /// The edits that count in only one of this version and `other`.
-    pub fn edits_that_differ(&self, other: &View) -> Vec<Piece<'_>> {
-        let (graph, mut pieces) = (self.graph(), Vec::new());
-        for (id, _) in graph.branches().filter(|(_, branch)| branch.log == Log::Edits) {
+    pub fn edits_that_differ(&self, other: &View) -> Vec<Piece<'a>> {
+        let (graph, seqs) = (self.graph(), self.seqs_that_differ(other).into_iter());
+        seqs.flat_map(|(id, seqs)| graph.pieces_on(id, seqs)).collect()
+    }
+
+    /// The same as ranges, for which no edit is read. Each counts in one version or the other throughout.
+    pub fn seqs_that_differ(&self, other: &View) -> Vec<(BranchId, Range<u32>)> {
+        let mut all = Vec::new();
+        for (id, _) in self.graph().branches().filter(|(_, branch)| branch.log == Log::Edits) {
             // Each boundary of either version's ranges switches between differing and not.
             let counted = self.counted(id).chain(other.counted(id));
             let mut boundaries = Vec::from_iter(counted.flat_map(|seqs| [seqs.start, seqs.end]));
             boundaries.sort_unstable();
             let differing = boundaries.as_chunks().0.iter().filter(|[start, end]| start < end);
-            pieces.extend(differing.flat_map(|&[start, end]| graph.pieces_on(id, start..end)));
+            all.extend(differing.map(|&[start, end]| (id, start..end)));
         }
-        pieces
+        all
+    }
+
+    /// The documents, comments, settings and formats among those edits, in order of arrival. No typing is read.
+    pub fn notable_edits_that_differ(&self, other: &View) -> Vec<Piece<'a>> {
+        let graph = self.graph();
+        let differs =
+            |&op: &Op| self.counts(op) != other.counts(op) && graph.entry_of(op).is_none();
+        self.dossier.notable.iter().copied().filter(differs).map(|op| graph.piece(op)).collect()
     }
 
     /// What turns this version of a document into `other`, in reading order.

@@ -103,9 +103,10 @@ fn adds_to_state(setting: &Setting) -> bool {
         }
         Setting::HubOnLink(..) | Setting::ExposedHubOnLink(..) | Setting::ProvenVersion(_) => true,
         Setting::RemovalLost(_, is_lost) => *is_lost,
-        Setting::GivenUp(_) => true,
+        Setting::GivenUp(_) | Setting::KeyCard(_) => true,
         Setting::MovedTo(dossier) => dossier.is_some(),
         Setting::MovedFrom(_) | Setting::Waived(..) | Setting::Transcribed(_) => true,
+        Setting::ClaimedAuthor(..) => true,
         Setting::Unfinished(_, document) => document.is_some(),
         Setting::Title(_)
         | Setting::PersonName(..)

@@ -62,7 +62,7 @@ pub(super) fn numbered(stem: &str, number: usize) -> String {
 }
 
 /// The inverse of [`numbered`].
-fn split_number(name: &str) -> Option<(&str, usize)> {
+pub(super) fn split_number(name: &str) -> Option<(&str, usize)> {
     let (stem, digits) = name.strip_suffix(')')?.rsplit_once(" (")?;
     let number = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
     (number >= 2).then_some((stem, number))

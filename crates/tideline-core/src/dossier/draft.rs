@@ -2,15 +2,14 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use imbl::ordmap;
-
 use super::{Batch, Dossier};
 use crate::{
     Action, Anchor, Charter, Edit, Key, Malformed, Op, OpId, Permission, Proof, Refusal, Role,
     Signer,
     error::require,
-    graph::{After, Graph, IdCache, Links, Mark, Salt},
+    graph::{After, Edition, Graph, IdCache, Links, Mark, Salt},
     limits,
+    memo::Memo,
     pack::Witness,
 };
 
@@ -55,6 +54,7 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub(super) fn new(dossier: &'a mut Dossier) -> Self {
         let start = dossier.graph.mark();
+        dossier.graph.edition = Edition::fresh();
         Self {
             dossier,
             start,
@@ -67,6 +67,19 @@ impl<'a> Draft<'a> {
     /// The graph, with the draft's operations at its end.
     pub fn graph(&self) -> &Graph {
         &self.dossier.graph
+    }
+
+    /// The same, with the ids that have been worked out for this draft.
+    pub(crate) fn graph_and_ids(&mut self) -> (&Graph, &mut IdCache) {
+        (&self.dossier.graph, &mut self.id_cache)
+    }
+
+    /// Prepares to remember the ids of about so many links.
+    pub(crate) fn expect(&mut self, links: usize) {
+        let room = links.min(limits::REMEMBERED_IDS);
+        if room > self.id_cache.asked.room() {
+            self.id_cache.asked = Memo::with_room(room);
+        }
     }
 
     /// The draft's operations.
@@ -99,6 +112,7 @@ impl<'a> Draft<'a> {
         check_set(&mut links.after.ops.to_vec())?;
         graph.check_links(&links)?;
         graph.check_edit(edit)?;
+        graph.check_ownership(links.author, edit)?;
         let id = graph.edit_id(&links, edit, &mut self.id_cache, &mut self.scratch);
         let existing = graph.existing(&links, id, &mut self.id_cache);
         Ok(existing.unwrap_or_else(|| graph.push_edit(id, &links, edit)))
@@ -227,11 +241,8 @@ impl<'a> Draft<'a> {
 
     /// Keeps a signature that no pack requires yet. The caller answers for its being good.
     pub fn keep_proof(&mut self, op: Op, proof: Proof) {
-        if let ordmap::Entry::Vacant(slot) = self.dossier.graph.proofs.entry(op) {
-            slot.insert(proof);
-            if op < self.start.end {
-                self.newly_proven.push(op);
-            }
+        if self.dossier.graph.keep_proof(op, proof, &mut self.id_cache) && op < self.start.end {
+            self.newly_proven.push(op);
         }
     }
 
@@ -290,13 +301,18 @@ impl<'a> Draft<'a> {
 
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
+        // A page of the snapshot has been lost, or the graph is broken otherwise. Nobody will use it again.
+        if std::thread::panicking() {
+            return;
+        }
         let graph = &mut self.dossier.graph;
-        for op in &self.newly_proven {
-            graph.proofs.remove(op);
+        for &op in &self.newly_proven {
+            graph.proofs.forget(op);
         }
         if graph.end() != self.start.end || graph.seams.len() != self.start.seams {
             graph.roll_back(self.start);
         }
+        graph.edition = self.start.edition;
     }
 }
 

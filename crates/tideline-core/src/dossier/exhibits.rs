@@ -5,11 +5,16 @@
 //! differs from the setting that it replaces. One that replaces none attaches the file, and states them all.
 //! So a renaming undoes no deletion, and does not adopt a file whose attaching is excluded.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use super::{View, catalogue::Subject, directory::number_namesakes};
+use super::{
+    View,
+    catalogue::Subject,
+    directory::{number_namesakes, split_number},
+};
 use crate::{
     Attachment, Digest, Dossier, Edit, Op, Setting,
+    appearance::is_same_name,
     graph::{Effect, Graph},
 };
 
@@ -83,6 +88,38 @@ impl View<'_> {
         let listed = exhibits.iter_mut().filter(|exhibit| !exhibit.is_deleted);
         number_namesakes(listed.map(|exhibit| &mut exhibit.name).collect());
         exhibits
+    }
+
+    /// Those of the [exhibits](Self::exhibits) that have this name, however its accents are composed. Only the
+    /// name of a numbered namesake takes a look at the rest.
+    pub fn exhibits_called(&self, name: &str) -> Vec<Exhibit> {
+        let given = |name: &str| {
+            let mut found = self.exhibits_ever_called(name);
+            found.retain(|it| is_same_name(&it.name, name));
+            found
+        };
+        let has_namesakes = |all: &[Exhibit]| all.iter().filter(|it| !it.is_deleted).count() > 1;
+        let mut found = given(name);
+        if has_namesakes(&found)
+            || split_number(name).is_some_and(|(stem, _)| has_namesakes(&given(stem)))
+        {
+            found = self.exhibits();
+            found.retain(|it| is_same_name(&it.name, name));
+        }
+        found.sort_unstable_by(|one, other| one.order().cmp(&other.order()));
+        found
+    }
+
+    /// The exhibits to which an edit that counts has given this name, whatever they are called now.
+    pub fn exhibits_ever_called(&self, name: &str) -> Vec<Exhibit> {
+        let named = self.settings().of_exhibits_called(name);
+        let ids = named.filter_map(|op| Some(described_by(self.graph(), op)?.0.id));
+        BTreeSet::from_iter(ids).into_iter().filter_map(|id| self.exhibit(id)).collect()
+    }
+
+    /// A number that changes whenever the [exhibits](Self::exhibits) do. It is 0 while there are none.
+    pub fn exhibits_stamp(&self) -> u128 {
+        self.settings().exhibits_stamp()
     }
 
     /// The exhibit with this id. Its name is given before any numbering.

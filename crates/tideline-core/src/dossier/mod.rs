@@ -22,6 +22,7 @@ mod forked_account;
 mod formatting;
 mod hubs;
 mod inheritance;
+mod key_cards;
 mod lapsed;
 mod lost_removals;
 mod merge;
@@ -50,6 +51,7 @@ mod revival;
 mod settings;
 mod snapshot;
 mod spare_copies;
+mod suggestions;
 mod transcript;
 mod typing;
 mod version_order;
@@ -94,7 +96,8 @@ pub use replaced_keys::CrossedReplacement;
 pub use restoring::Restoration;
 pub use revision::{Revision, UnfinishedChange};
 pub use revival::Revival;
-pub use snapshot::Restore;
+pub use snapshot::{Outline, Restore, Shelving};
+pub use suggestions::{Answering, OppositeAnswers, Suggestion};
 pub use typing::Splice;
 pub use view::View;
 
@@ -123,6 +126,7 @@ pub struct Dossier {
     collision_index: merge::collision::Index,
     settings: settings::Settings,
     formats: formatting::Formats,
+    review: suggestions::Index,
     directory: directory::Directory,
     /// The [notable](catalogue::is_notable) operations, from which the catalogue, the settings, the
     /// formats and the directory are built, whether they arrive or are loaded.
@@ -150,6 +154,7 @@ impl Dossier {
             collision_index: merge::collision::Index::default(),
             settings: settings::Settings::default(),
             formats: formatting::Formats::default(),
+            review: suggestions::Index::default(),
             directory: directory::Directory::default(),
             notable: Paged::default(),
             pinned: Bits::default(),
@@ -317,10 +322,10 @@ impl Dossier {
             let (branch, seq) = graph.position(op);
             graph.branch(branch).end_before(ops.end) == seq + 1
         };
-        let proven = graph.proofs.range(ops.clone()).map(|(&op, _)| op);
+        let proven = graph.proofs.ops_from(ops.start).take_while(|&op| op < ops.end);
         let spare = Vec::from_iter(proven.filter(|&op| !is_tip(op) && !self.pinned.contains(op.0)));
         for op in spare {
-            graph.proofs.remove(&op);
+            graph.proofs.forget(op);
         }
         graph.seams.retain(|&seam| seam <= ops.start || seam >= ops.end);
         Some(block)

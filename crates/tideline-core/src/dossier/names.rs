@@ -53,7 +53,11 @@ impl<'a> View<'a> {
 
     /// Why a reader might mistake who this is.
     pub fn name_warning(&self, who: Key) -> Option<NameWarning> {
-        self.name_warnings().get_or_init(|| self.find_name_warnings()).get(&who).copied()
+        let found =
+            self.name_warnings().get_or_init(|| self.find_name_warnings()).get(&who).copied();
+        // Those were found on the strength of cards that nobody had checked.
+        let is_forged = self.claimed_card(who).is_some_and(|card| !card.is_genuine());
+        found.into_iter().chain(is_forged.then_some(NameWarning::SimilarName)).min()
     }
 
     /// The members and the removed whose names look like this one.
@@ -92,6 +96,7 @@ impl<'a> View<'a> {
             let outlines = name.into_iter().flat_map(|name| Appearance::of(name).outlines);
             let namesakes = outlines.map(|it| *first_with_name.entry(it).or_insert(who));
             let twin = *first_with_key.entry(shown_start(&who).into()).or_insert(who);
+            let namesakes = namesakes.filter(|&other| !self.share_a_claimed_card(who, other));
             let clashes = namesakes.map(|other| (other, NameWarning::SimilarName));
             for (other, warning) in clashes.chain([(twin, NameWarning::SimilarKey)]) {
                 if other != who {
@@ -104,6 +109,13 @@ impl<'a> View<'a> {
             if let Some(warning) = name.and_then(NameWarning::of) {
                 warn(who, warning);
             }
+        }
+        // Whoever looks like one key of a person looks like them all.
+        let doubted = warnings.iter().filter(|it| *it.1 == NameWarning::SimilarName);
+        for who in Vec::from_iter(
+            doubted.flat_map(|(&who, _)| self.claimed_card(who)).flat_map(|it| it.keys()),
+        ) {
+            warnings.entry(*who).or_insert(NameWarning::SimilarName);
         }
         warnings
     }

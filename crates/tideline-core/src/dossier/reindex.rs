@@ -12,6 +12,22 @@ use crate::{
 pub(super) type Revised = Vec<(BranchId, Range<u32>)>;
 
 impl Dossier {
+    /// As [`Dossier::reindex`], for suggestions. That comes first, since it can hide and show text.
+    pub(super) fn review_suggestions(&mut self, indexed: usize, revised: &Revised) {
+        let Self { graph, catalogue, notable, verdicts, review, text, .. } = self;
+        if catalogue.reviewing.len() == 0 {
+            return;
+        }
+        let revised = revised.iter().flat_map(|(id, seqs)| graph.pieces_on(*id, seqs.clone()));
+        let added = (indexed..notable.len()).map(|nth| graph.piece(notable[nth]));
+        let ops = added.chain(revised).filter_map(|piece| match piece.effect() {
+            Effect::Edit(Edit::Suggest(_) | Edit::Answer(_) | Edit::Rely(_)) => Some(piece.first()),
+            _ => None,
+        });
+        let verdicts = ops.map(|op| (op, verdicts.counts(graph, op)));
+        review.revise((graph, catalogue), verdicts, &mut text.visibility);
+    }
+
     /// Takes account of the notable operations after the first so many, revised verdicts, and
     /// `documents` whose text has changed. It reads no other kind of operation, since a load cannot.
     pub(super) fn reindex(

@@ -112,7 +112,7 @@ impl Dossier {
                     left: if takes_first_head { root } else { left },
                     anchor: self.anchor_between(left, right),
                     text: self.spell(chars),
-                    parts: self.restored_parts(chars),
+                    parts: self.restored_parts(chars, false),
                     moved: moves[&author].moved_parts(chars),
                     spans,
                 }

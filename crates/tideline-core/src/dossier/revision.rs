@@ -83,7 +83,10 @@ impl Author<'_> {
                     let root = self.new_document(name)?;
                     self.insert_any(Anchor::after(root), text)?;
                 }
-                Revision::Rewrite(rewrite) => self.rewrite(rewrite)?,
+                Revision::Rewrite(rewrite) => {
+                    let inserted = self.rewrite(rewrite)?;
+                    self.claim_retyped(rewrite, &inserted)?;
+                }
                 Revision::Replace { replacements, .. } => {
                     for (splice, text) in joined(replacements) {
                         self.overwrite(&splice, &text)?;

@@ -40,7 +40,11 @@ impl Dossier {
             let (copied, mut offset) =
                 (&chars[*position as usize..][..offsets.len()], offsets.start);
             for run in copied.chunk_by(|&one, &next| is_kept(one) == is_kept(next)) {
-                let parts = if is_kept(run[0]) { Vec::new() } else { self.restored_parts(run) };
+                let start = (position + offset - offsets.start) as usize;
+                let beside = [chars[..start].last(), chars.get(start + run.len())];
+                let is_line = beside.into_iter().flatten().all(|&it| self.spell(&[it]) == "\n");
+                let parts =
+                    if is_kept(run[0]) { Vec::new() } else { self.restored_parts(run, is_line) };
                 if !parts.is_empty() {
                     let originals =
                         self.deletable(run.iter().copied().filter(|&it| !now.shows(it)));

@@ -46,6 +46,12 @@ impl Dossier {
         self.text.position_of(char)
     }
 
+    /// Whether two characters of one document hang from two insertions on the same side of one character.
+    /// Nobody inserts there after seeing another who has, so those two were made unseen by each other.
+    pub fn are_rivals(&self, chars: [Char; 2]) -> bool {
+        self.text.are_rivals(chars)
+    }
+
     /// The root of the document that `char` is in.
     pub fn root_of(&self, char: Char) -> Char {
         self.text.root_of(char)

@@ -15,11 +15,13 @@ use super::{
     names::NameWarnings,
     reason::{ClosersInOrder, SeatsInOrder},
     settings::Settings,
+    suggestions,
 };
 use crate::{
     Digest, Edit, Key, Log, Op, Setting,
     bits::Bits,
     graph::{BranchId, Cut, Effect, Graph},
+    paged::Paged,
     rule::{Entry, Ledger, Roster},
     text::Visibility,
 };
@@ -30,7 +32,7 @@ pub struct View<'a> {
     /// `None` for the present.
     pub(super) version: Option<Cut>,
     roster: Cow<'a, Roster>,
-    windows: Cow<'a, [Windows]>,
+    pub(super) windows: Cow<'a, [Windows]>,
     admin_windows: Cow<'a, BTreeMap<BranchId, Windows>>,
     pub(super) walks: RefCell<Walks>,
     pub(super) seats_in_order: RefCell<BTreeMap<Key, SeatsInOrder>>,
@@ -139,9 +141,10 @@ impl<'a> View<'a> {
                 let (branch, seq) = self.graph().position(op);
                 self.holds(op) && self.admin_windows.get(&branch).is_some_and(|it| it.contains(seq))
             }
-            Effect::Edit(&Edit::Set { setting: Setting::Remark(remark, _), .. }) => {
-                self.counts(op) && self.graph().author(op) == self.graph().author(remark)
-            }
+            Effect::Edit(&Edit::Set {
+                setting: Setting::Remark(remark, _) | Setting::ClaimedAuthor(remark, _),
+                ..
+            }) => self.counts(op) && self.graph().author(op) == self.graph().author(remark),
             _ => self.counts(op),
         }
     }
@@ -235,9 +238,11 @@ impl<'a> View<'a> {
             return &self.dossier.settings;
         }
         self.settings_in_past.get_or_init(|| {
-            let (catalogue, mut settings) = (&self.dossier.catalogue, Settings::default());
-            for &op in catalogue.settings.iter().filter(|&&op| self.takes_effect(op)) {
-                settings.revise(self.graph(), catalogue, op, true);
+            let catalogue = &self.dossier.catalogue;
+            let (mut settings, revisions) =
+                self.nearest(&self.dossier.settings, &catalogue.settings, View::takes_effect);
+            for (op, takes_effect) in revisions {
+                settings.revise(self.graph(), catalogue, op, takes_effect);
             }
             settings
         })
@@ -249,12 +254,50 @@ impl<'a> View<'a> {
             return &self.dossier.formats;
         }
         self.formats_in_past.get_or_init(|| {
-            let mut formats = Formats::default();
-            for &op in self.dossier.catalogue.formats.iter().filter(|&&op| self.counts(op)) {
-                formats.revise(self.dossier, op, true);
+            let (mut formats, revisions) =
+                self.nearest(&self.dossier.formats, &self.dossier.catalogue.formats, View::counts);
+            for (op, counts) in revisions {
+                formats.revise(self.dossier, op, counts);
             }
             formats
         })
+    }
+
+    /// The `present` index of those of some operations that are `included`, or an empty one, whichever is
+    /// nearer to this version's; and the operations to put in or take out.
+    fn nearest<T: Clone + Default>(
+        &self,
+        present: &T,
+        ops: &Paged<Op>,
+        is_included: fn(&Self, Op) -> bool,
+    ) -> (T, Vec<(Op, bool)>) {
+        let (now, mut included, mut differing) = (self.dossier.now(), Vec::new(), Vec::new());
+        for &op in ops.iter() {
+            let was_included = is_included(self, op);
+            included.extend(was_included.then_some((op, true)));
+            differing.extend((was_included != is_included(&now, op)).then_some((op, was_included)));
+        }
+        if differing.len() < included.len() {
+            (present.clone(), differing)
+        } else {
+            (T::default(), included)
+        }
+    }
+
+    /// The suggestions and answers that count.
+    pub(super) fn review(&self) -> suggestions::Index {
+        match self.is_present() {
+            true => self.dossier.review.clone(),
+            false => self.review_with(&mut Visibility::default()),
+        }
+    }
+
+    /// Indexes those afresh, and hides just the copies that are spare in this version.
+    fn review_with(&self, visibility: &mut Visibility) -> suggestions::Index {
+        let (catalogue, mut index) = (&self.dossier.catalogue, suggestions::Index::default());
+        let verdicts = catalogue.reviewing.iter().map(|&op| (op, self.counts(op)));
+        index.revise((self.graph(), catalogue), verdicts, visibility);
+        index
     }
 
     /// The characters that are shown.
@@ -263,12 +306,23 @@ impl<'a> View<'a> {
             return self.dossier.text.shown();
         }
         self.shown_in_past.get_or_init(|| {
-            let mut visibility = Visibility::default();
-            for (branch, _) in self.graph().branches() {
-                let pieces =
-                    self.counted(branch).flat_map(|seqs| self.graph().pieces_on(branch, seqs));
-                pieces.for_each(|piece| visibility.set(&piece.effect(), true));
+            // It is built from the present or from nothing, whichever is nearer.
+            let graph = self.graph();
+            let counted =
+                graph.branches().flat_map(|(id, _)| self.counted(id).map(move |it| (id, it)));
+            let (mut visibility, mut edits) = (Visibility::default(), Vec::from_iter(counted));
+            if self.dossier.verdicts.decided == graph.end().0 {
+                let size =
+                    |edits: &[(_, Range<u32>)]| edits.iter().map(|it| it.1.len()).sum::<usize>();
+                let differing = self.seqs_that_differ(&self.dossier.now());
+                if size(&differing) < size(&edits) {
+                    (visibility, edits) = (self.dossier.text.visibility.clone(), differing);
+                }
             }
+            for piece in edits.into_iter().flat_map(|(id, seqs)| graph.pieces_on(id, seqs)) {
+                visibility.set(&piece.effect(), self.counts(piece.first()));
+            }
+            self.review_with(&mut visibility);
             visibility.shown_among(self.graph().char_count())
         })
     }

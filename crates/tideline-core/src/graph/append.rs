@@ -3,10 +3,8 @@
 
 use std::{collections::BTreeSet, num::NonZeroU32, sync::Arc};
 
-use imbl::OrdMap;
-
 use super::{
-    After, AfterId, Body, BranchId, Graph, IdCache, Links, Name, Run, Single, StoredAfter,
+    After, AfterId, Body, BranchId, Edition, Graph, IdCache, Links, Name, Run, Single, StoredAfter,
     checkpoints::Checkpoints,
 };
 use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
@@ -14,6 +12,7 @@ use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
 /// The size of a graph at one moment.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Mark {
+    pub edition: Edition,
     pub end: Op,
     pub branches: usize,
     pub entries: usize,
@@ -26,6 +25,7 @@ pub(crate) struct Mark {
 impl Graph {
     pub(crate) fn mark(&self) -> Mark {
         Mark {
+            edition: self.edition,
             end: self.end(),
             branches: self.branches.len(),
             entries: self.ledger.len(),
@@ -69,13 +69,18 @@ impl Graph {
         }
         self.end = mark.end;
         self.checkpoints.truncate(mark.end);
+        self.hints.truncate(mark.end);
         self.runs.truncate(self.run_of_op.truncate(mark.end.0));
         self.char_runs.truncate(self.char_run_of_char.truncate(mark.chars));
         self.chars.truncate(mark.chars as usize);
         self.singles.truncate(mark.singles);
         self.afters.truncate(mark.afters);
-        remove_from(&mut self.claims, mark.end);
-        remove_from(&mut self.proofs, mark.end);
+        for op in Vec::from_iter(self.claims.range(mark.end..).map(|(&op, _)| op)) {
+            self.claims.remove(&op);
+        }
+        Vec::from_iter(self.proofs.ops_from(mark.end))
+            .into_iter()
+            .for_each(|op| self.proofs.forget(op));
         self.seams.truncate(mark.seams);
         if self.ledger.len() > mark.entries {
             Arc::make_mut(&mut self.ledger).truncate(mark.entries);
@@ -85,7 +90,7 @@ impl Graph {
         BTreeSet::from_iter(shortened).into_iter().for_each(|id| self.recompute_tip_id(id));
     }
 
-    pub(super) fn recompute_tip_id(&mut self, branch: BranchId) {
+    fn recompute_tip_id(&mut self, branch: BranchId) {
         let id = self.recompute_id(self.branch(branch).tip(), &mut IdCache::default());
         Arc::make_mut(&mut self.branches[branch.index()]).tip_id = id;
     }
@@ -195,7 +200,7 @@ impl Graph {
     }
 
     /// Notes that the run which comes next makes the characters from `first`.
-    pub(super) fn start_char_run(&mut self, first: Char) {
+    fn start_char_run(&mut self, first: Char) {
         self.char_run_of_char.start(first);
         self.char_runs.push(self.runs.len() as u32);
     }
@@ -257,6 +262,7 @@ impl Graph {
         let (Some(run), Some(&tip_id)) = (self.runs.last(), ids.last()) else { return };
         let (first, end) = (self.end.0, self.end.0 + ids.len() as u32);
         self.end = Op(end);
+        self.hints.extend(ids);
         let branch = Arc::make_mut(&mut self.branches[run.branch.index()]);
         branch.seqs.end += end - first;
         self.whole.raise(run.branch, branch.seqs.end);
@@ -269,12 +275,5 @@ impl Graph {
         if branch.is_indexed {
             self.locator.indexed.extend(ids.iter().copied().zip((first..).map(Op)), Op(end));
         }
-    }
-}
-
-/// Removes the entries of `first` and of every later operation.
-fn remove_from<V: Clone>(map: &mut OrdMap<Op, V>, first: Op) {
-    for op in Vec::from_iter(map.range(first..).map(|(&op, _)| op)) {
-        map.remove(&op);
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use imbl::OrdMap;
 
 use super::{AfterId, Graph, inherited::Inherited};
-use crate::{Key, Log, Op, OpId, bits::Groups, reads};
+use crate::{Key, Log, Op, OpId, bits::Groups, paged::Paged, reads};
 
 /// A branch in one replica's graph. A branch's parent always has a lower number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,6 +16,9 @@ impl BranchId {
         self.0 as usize
     }
 }
+
+/// Their pages are small, since a branch that grows copies its last while the graph has a clone.
+pub(super) type Runs = Paged<(u32, Op), 1024>;
 
 /// A path in one log. Of two operations with the same `prev`, the later to arrive starts a branch.
 ///
@@ -43,7 +46,7 @@ pub struct Branch {
     /// Whether its operations are in the [locator](super::locator)'s index.
     pub(super) is_indexed: bool,
     /// The seq and handle at the start of each of its runs.
-    pub(super) runs: Vec<(u32, Op)>,
+    pub(super) runs: Runs,
     /// Which run each seq is in, counting from its first. Every link in a pack asks this, and a
     /// binary search would wait on memory at each step.
     pub(super) run_of_seq: Groups,
@@ -53,6 +56,11 @@ pub struct Branch {
 }
 
 impl Branch {
+    /// The id of the operation at `seq`, if that is its last.
+    pub(super) fn id_if_tip(&self, seq: u32) -> Option<OpId> {
+        (seq + 1 == self.seqs.end).then_some(self.tip_id)
+    }
+
     /// The operation at one of [`Branch::seqs`].
     pub fn op_at(&self, seq: u32) -> Op {
         let (start, first) = self.runs[self.run_at(seq)];
@@ -61,13 +69,16 @@ impl Branch {
 
     /// Its last operation.
     pub fn tip(&self) -> Op {
-        self.op_at(self.seqs.end - 1)
+        let (start, first) = self.runs[self.runs.len() - 1];
+        Op(first.0 + (self.seqs.end - 1 - start))
     }
 
     /// The end of the seqs of those of its operations that arrived before `op`.
     pub fn end_before(&self, op: Op) -> u32 {
         let next = self.runs.partition_point(|&(_, first)| first < op);
-        let Some(&(start, first)) = self.runs[..next].last() else { return self.seqs.start };
+        let Some((start, first)) = next.checked_sub(1).map(|it| self.runs[it]) else {
+            return self.seqs.start;
+        };
         (start + (op.0 - first.0)).min(self.runs.get(next).map_or(self.seqs.end, |run| run.0))
     }
 
@@ -123,8 +134,12 @@ impl Graph {
 
     /// The end of the seqs on a branch that `op` is or reaches by `prev`, or zero for none.
     pub(crate) fn end_reached(&self, op: Op, branch: BranchId) -> u32 {
-        let (mut id, mut end) = self.position(op);
-        end += 1;
+        self.end_reached_from(self.position(op), branch)
+    }
+
+    /// The same for the operation at a position.
+    pub(crate) fn end_reached_from(&self, (mut id, seq): (BranchId, u32), branch: BranchId) -> u32 {
+        let mut end = seq + 1;
         while id > branch {
             let at = self.branch(id);
             let Some(parent) = at.parent else { return 0 };
@@ -175,7 +190,7 @@ impl Graph {
             claims: Inherited::default(),
             last_after: Inherited::default(),
             is_indexed: false,
-            runs: Vec::new(),
+            runs: Runs::default(),
             run_of_seq: Groups::default(),
             jump: id,
             depth: 0,

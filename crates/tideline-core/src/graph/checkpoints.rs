@@ -1,24 +1,27 @@
 //! The few ids that a graph keeps, from which the [others](super::ids) are hashed again.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use super::Body;
 use crate::{
     Op, OpId,
     bits::Groups,
     limits::{ERASING_STRIDE, TYPING_STRIDE},
-    paged::Paged,
-    reads,
+    shelved::{PAGE, Shelved},
 };
 
 /// The ids that are kept, in order of arrival.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Checkpoints {
-    /// Those that a snapshot held, end to end. They are most of its bytes, so they stay in its buffer.
-    restored: Arc<Vec<u8>>,
-    recent: Paged<OpId>,
+    pub ids: Shelved<OpId>,
     /// Each checkpoint starts a group, which holds the operations that are recomputed from it.
-    groups: Groups,
+    pub groups: Groups,
+    /// How many ids all clones have read from the snapshot one by one, and not kept. A catch-up wants one or two
+    /// of each page that it touches. Once they are as many as the pages, whole pages are read and kept.
+    lone_reads: Arc<AtomicUsize>,
 }
 
 impl Checkpoints {
@@ -31,20 +34,14 @@ impl Checkpoints {
         }
     }
 
-    /// The checkpoints at the starts of these groups, if `ids` has one for each.
-    pub fn restore(groups: Groups, ids: Vec<u8>) -> Option<Self> {
-        let fits = groups.len() * size_of::<OpId>() == ids.len();
-        fits.then(|| Self { restored: ids.into(), recent: Paged::default(), groups })
-    }
-
     pub fn push(&mut self, op: Op, id: OpId) {
         self.groups.start(op.0);
-        self.recent.push(id);
+        self.ids.push(id);
     }
 
     /// Forgets the operations from `end` on, none of which came from a snapshot.
     pub fn truncate(&mut self, end: Op) {
-        self.recent.truncate(self.groups.truncate(end.0) - self.restored().len());
+        self.ids.truncate(self.groups.truncate(end.0));
     }
 
     /// The id of `op`, if that is a checkpoint.
@@ -54,28 +51,12 @@ impl Checkpoints {
 
     /// The id of the last checkpoint that is not after `op`.
     pub fn at_or_before(&self, op: Op) -> OpId {
-        let (restored, number) = (self.restored(), self.groups.of(op.0));
-        match restored.get(number) {
-            Some(&id) => {
-                reads::record();
-                OpId(id)
-            }
-            None => self.recent[number - restored.len()],
+        let index = self.groups.of(op.0);
+        let is_worth_a_page =
+            || self.lone_reads.fetch_add(1, Ordering::Relaxed) > self.ids.len() / PAGE;
+        match self.ids.unread(index) {
+            Some(read_alone) if !is_worth_a_page() => read_alone(),
+            _ => self.ids[index],
         }
-    }
-
-    /// Every id that is kept.
-    pub fn ids(&self) -> impl Iterator<Item = OpId> {
-        let restored = self.restored().iter().inspect(|_| reads::record());
-        restored.copied().map(OpId).chain(self.recent.iter().copied())
-    }
-
-    /// The checkpoint with this id.
-    pub fn find(&self, id: OpId) -> Option<Op> {
-        self.groups.starts().nth(self.ids().position(|other| other == id)?).map(Op)
-    }
-
-    fn restored(&self) -> &[[u8; 32]] {
-        self.restored.as_chunks().0
     }
 }

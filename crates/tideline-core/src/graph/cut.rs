@@ -127,11 +127,19 @@ impl Cut {
         self.ends.iter_mut().zip(&other.ends).for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
     }
 
+    /// As [`Cut::merge`], given all the [branches](Cut::branches) of `other`. It is quicker if they are few.
+    pub fn merge_sparse(&mut self, other: &Self, branches: &[BranchId]) {
+        if branches.len() * 8 > other.ends.len() {
+            return self.merge(other);
+        }
+        branches.iter().for_each(|&branch| self.raise(branch, other.end(branch)));
+    }
+
     /// Keeps only what `other` holds too.
     pub fn intersect(&mut self, other: &Self) {
-        for (index, end) in self.ends.iter_mut().enumerate() {
-            *end = other.end(BranchId(index as u32)).min(*end);
-        }
+        let shared = self.ends.len().min(other.ends.len());
+        self.ends[shared..].fill(0);
+        self.ends.iter_mut().zip(&other.ends).for_each(|(ours, &theirs)| *ours = theirs.min(*ours));
     }
 
     /// As [`Cut::intersect`], but only on these branches, which are all those of some logs.

@@ -21,14 +21,15 @@ struct List {
     entries: Arc<Vec<(u64, Op)>>,
 }
 
-fn start_of(id: &[u8]) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| id[index]))
+/// The first eight bytes of an id. Any that are not given are `missing`.
+fn start_of(id: &[u8], missing: u8) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| id.get(index).copied().unwrap_or(missing)))
 }
 
 impl IdIndex {
     /// Adds the latest operations, which end at `end`.
     pub fn extend(&mut self, ops: impl Iterator<Item = (OpId, Op)>, end: Op) {
-        let mut entries = Vec::from_iter(ops.map(|(id, op)| (start_of(&id.0), op)));
+        let mut entries = Vec::from_iter(ops.map(|(id, op)| (start_of(&id.0, 0), op)));
         entries.sort_unstable();
         while let Some(list) = self.lists.pop_if(|list| list.entries.len() <= 2 * entries.len()) {
             entries.extend(list.entries.iter());
@@ -49,12 +50,12 @@ impl IdIndex {
         self.lists.extend(kept.map(|entries| List { end, entries: entries.into() }));
     }
 
-    /// The operations whose ids have the same first eight bytes as `id`.
+    /// The operations whose ids begin as `id` does, for up to eight bytes.
     pub fn like(&self, id: &[u8]) -> impl Iterator<Item = Op> {
-        let start = start_of(id);
+        let (start, last) = (start_of(id, 0), start_of(id, u8::MAX));
         self.lists.iter().flat_map(move |list| {
             let from = list.entries.partition_point(|&(other, _)| other < start);
-            let alike = list.entries[from..].iter().take_while(move |&&(other, _)| other == start);
+            let alike = list.entries[from..].iter().take_while(move |&&(other, _)| other <= last);
             alike.map(|&(_, op)| op)
         })
     }

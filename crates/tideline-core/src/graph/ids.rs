@@ -15,6 +15,8 @@ use crate::{
     Key, Log, Op, OpId, Side,
     codec::Put,
     limits::{ERASING_STRIDE, TYPING_STRIDE},
+    memo::Memo,
+    operation::short_hash,
 };
 
 /// The worst case is an erasure just before a checkpoint. Each erasure since the last checkpoint is
@@ -29,6 +31,8 @@ pub const MOST_HASHES_FOR_AN_ID: usize =
 pub(crate) struct IdCache {
     typing: Stretch<TYPING_STRIDE>,
     erasing: Stretch<ERASING_STRIDE>,
+    /// The ids that have been asked for. Colleagues' records and marks link the same few again and again.
+    pub asked: Memo<OpId>,
 }
 
 /// The ids of a checkpoint and of some operations after it.
@@ -82,23 +86,16 @@ impl Graph {
         (ops.start.0..ops.end.0).map(move |op| self.cached_id(Op(op), &mut cache))
     }
 
-    /// Finds an operation by id alone. This may hash the whole history; [`Graph::locate`] does not.
-    pub fn find(&self, id: OpId) -> Option<Op> {
-        let scan = || self.ids().rposition(|other| other == id).map(|index| Op(index as u32));
-        self.find_checkpoint(id).or_else(scan)
-    }
-
-    /// Finds an operation without hashing, which is sure to work for anything but a keystroke.
-    pub fn find_checkpoint(&self, id: OpId) -> Option<Op> {
-        self.checkpoints.find(id)
-    }
-
     pub(crate) fn cached_id(&self, op: Op, cache: &mut IdCache) -> OpId {
-        self.checkpoints.get(op).unwrap_or_else(|| {
+        if let Some(id) = cache.asked.get(op.0) {
+            return id;
+        }
+        let id = self.checkpoints.get(op).unwrap_or_else(|| {
             let (branch, seq) = self.position(op);
-            let branch = self.branch(branch);
-            if seq + 1 == branch.seqs.end { branch.tip_id } else { self.recompute_id(op, cache) }
-        })
+            self.branch(branch).id_if_tip(seq).unwrap_or_else(|| self.recompute_id(op, cache))
+        });
+        cache.asked.put(op.0, id);
+        id
     }
 
     /// The id of an operation, without relying on the id that any branch has for its tip.
@@ -143,13 +140,17 @@ pub(crate) struct KeystrokeHasher {
     author: Key,
 }
 
-/// The encoding of a keystroke, which fits in two blocks of the hash.
-type Encoding = ArrayVec<u8, 128>;
+/// The encoding of a keystroke, which takes two blocks of the hash: from 104 to 110 bytes.
+struct Encoding {
+    blocks: [u8; 128],
+    length: usize,
+}
 
 impl Put for Encoding {
     #[inline]
     fn put(&mut self, bytes: &[u8]) {
-        self.try_extend_from_slice(bytes).expect("a keystroke's encoding is at most 110 bytes");
+        self.blocks[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
     }
 }
 
@@ -178,13 +179,13 @@ impl KeystrokeHasher {
 
     fn hash(&self, prev: OpId, content: impl FnOnce(&mut Encoding)) -> OpId {
         crate::reads::record_hash();
-        let mut out = Encoding::new();
+        let mut out = Encoding { blocks: [0; 128], length: 0 };
         out.put_byte(Log::Edits as u8);
         out.put(&self.author.0);
         out.put_option(Some(prev), |prev, out| out.put(&prev.0));
         // It has no claims and no `after`.
         out.put(&[0, 0]);
         content(&mut out);
-        OpId::of(self.dossier, &out)
+        OpId(short_hash::keyed_hash_of_two(&self.dossier.0, &out.blocks, out.length))
     }
 }

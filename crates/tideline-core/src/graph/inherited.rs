@@ -23,6 +23,11 @@ impl<T: Clone> Inherited<T> {
         self.0[..count].last().map(|(_, value)| value)
     }
 
+    /// The changes from a seq on.
+    pub fn since(&self, seq: u32) -> &[(u32, T)] {
+        &self.0[self.0.partition_point(|&(from, _)| from < seq)..]
+    }
+
     /// What a fork that leaves from `seq` starts with.
     pub fn fork(&self, seq: u32) -> Self {
         Self(Vec::from_iter(self.at(seq).map(|value| (seq, value.clone()))))

@@ -8,7 +8,7 @@
 use arrayvec::ArrayVec;
 use imbl::OrdMap;
 
-use super::{Branch, BranchId, Graph, Name, ShortName, id_index::IdIndex};
+use super::{Branch, BranchId, Graph, IdCache, Name, ShortName, id_index::IdIndex};
 use crate::{Log, Op};
 
 /// How many branches are searched, among those whose authors' keys begin alike.
@@ -42,13 +42,32 @@ impl Locator {
 impl Graph {
     /// The operation with this name, if it is here.
     pub fn locate(&self, name: &Name) -> Option<Op> {
-        self.search(name.author, name.log, name.seq, &name.id)
+        self.locate_with(name, &mut IdCache::default())
+    }
+
+    pub(crate) fn locate_with(&self, name: &Name, cache: &mut IdCache) -> Option<Op> {
+        self.search(name.author, name.log, name.seq, &name.id, cache)
             .or_else(|| self.locator.indexed.like(&name.id).find(|&op| self.name(op) == *name))
     }
 
     /// An edit that fits a short name. Only the first few branches of a log are searched.
     pub(crate) fn locate_short(&self, name: &ShortName) -> Option<Op> {
-        self.search(name.author, Log::Edits, name.seq, &name.id)
+        self.locate_short_with(name, &mut IdCache::default())
+    }
+
+    pub(crate) fn locate_short_with(&self, name: &ShortName, cache: &mut IdCache) -> Option<Op> {
+        self.search(name.author, Log::Edits, name.seq, &name.id, cache)
+    }
+
+    /// Whether a short name with this start of a key can find an edit on `branch`, and on no other.
+    pub(crate) fn is_only_branch_like(&self, author: [u8; 4], branch: BranchId) -> bool {
+        self.locator.searched.get(&(author, Log::Edits)).is_some_and(|it| it[..] == [branch])
+    }
+
+    /// A branch of edits that has this seq, by someone whose key begins so.
+    pub(crate) fn likely_branch(&self, author: [u8; 4], seq: u32) -> Option<BranchId> {
+        let mut ids = self.locator.searched.get(&(author, Log::Edits))?.iter().copied();
+        ids.find(|&id| self.branch(id).seqs.contains(&seq))
     }
 
     /// About the length of the longest path in the log that `name` belongs to. It may be too low for
@@ -57,12 +76,28 @@ impl Graph {
         self.searched_for(name.author, name.log).map(|branch| branch.seqs.end).max().unwrap_or(0)
     }
 
-    fn search(&self, author: [u8; 4], log: Log, seq: u32, id_start: &[u8]) -> Option<Op> {
-        let searched = self.searched_for(author, log).filter(|branch| branch.seqs.contains(&seq));
-        searched.map(|branch| branch.op_at(seq)).find(|&op| self.id(op).0.starts_with(id_start))
+    pub(super) fn search(
+        &self,
+        author: [u8; 4],
+        log: Log,
+        seq: u32,
+        id_start: &[u8],
+        cache: &mut IdCache,
+    ) -> Option<Op> {
+        let mut searched = self.searched_for(author, log).filter(|it| it.seqs.contains(&seq));
+        searched.find_map(|branch| {
+            let (op, id) = match branch.id_if_tip(seq) {
+                Some(id) => (branch.tip(), id),
+                None => {
+                    let op = branch.op_at(seq);
+                    (op, self.id_of_named(op, cache))
+                }
+            };
+            id.0.starts_with(id_start).then_some(op)
+        })
     }
 
-    fn searched_for(&self, author: [u8; 4], log: Log) -> impl Iterator<Item = &Branch> {
+    pub(super) fn searched_for(&self, author: [u8; 4], log: Log) -> impl Iterator<Item = &Branch> {
         let ids = self.locator.searched.get(&(author, log));
         ids.into_iter().flatten().map(|&id| self.branch(id))
     }

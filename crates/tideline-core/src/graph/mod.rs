@@ -7,12 +7,16 @@
 //! Handles ([`Op`], [`Char`], [`BranchId`]) mean nothing outside the replica that gave them, and
 //! methods panic on a handle that it never gave.
 
+mod abreast;
+mod abridged;
 mod append;
 mod branch;
 mod checkpoints;
 mod cut;
+mod edition;
 mod fair_share;
 mod fetch;
+mod hints;
 mod id_index;
 mod ids;
 mod inherited;
@@ -22,6 +26,7 @@ mod name;
 mod past;
 mod piece;
 mod pins;
+mod proofs;
 mod size;
 mod snapshot;
 mod well_formed;
@@ -30,17 +35,19 @@ use std::{collections::BTreeMap, num::NonZeroU32, ops::Range, sync::Arc};
 
 use imbl::OrdMap;
 
+pub use abridged::{Pin, PinSalt};
 pub(crate) use append::Mark;
 pub use branch::{Branch, BranchId};
 pub use cut::Cut;
-pub(crate) use fetch::FETCH_LINKS;
+pub(crate) use edition::Edition;
+pub(crate) use fetch::{FETCH_LINKS, Linked};
 pub(crate) use ids::IdCache;
 pub use ids::MOST_HASHES_FOR_AN_ID;
 pub use links::{After, Links, Salt};
 pub use name::Name;
 pub use name::ShortName;
 pub use piece::{Effect, Piece};
-pub(crate) use snapshot::Unnamed;
+pub(crate) use snapshot::Branchless;
 
 use crate::{
     Anchor, Char, Edit, Key, Log, Op, OpId, Proof,
@@ -49,6 +56,7 @@ use crate::{
     packed::Packed,
     paged::Paged,
     rule::{Entry, Ledger},
+    shelved::Shelved,
 };
 
 /// Operations by one author that arrived one after another, each following the last by `prev`.
@@ -95,12 +103,14 @@ struct StoredAfter {
 /// copied on write, so a clone is cheap.
 #[derive(Clone, Debug)]
 pub struct Graph {
+    pub(crate) edition: Edition,
     end: Op,
     checkpoints: checkpoints::Checkpoints,
-    runs: Paged<Run>,
+    hints: hints::Hints,
+    runs: Shelved<Run>,
     run_of_op: Groups,
     singles: Archive<Arc<Single>>,
-    afters: Paged<StoredAfter>,
+    afters: Shelved<StoredAfter>,
     /// The grants that an edit names, for the few that name any.
     claims: OrdMap<Op, Arc<[Op]>>,
 
@@ -119,7 +129,7 @@ pub struct Graph {
     ledger: Arc<Ledger>,
     op_of_entry: Vec<Op>,
 
-    pub(crate) proofs: OrdMap<Op, Proof>,
+    pub(crate) proofs: proofs::Proofs,
     /// Lengths at which every tip has a proof, never more than one pack's work apart.
     pub(crate) seams: Vec<Op>,
     /// Whether its packs leave out the addresses of hubs.
@@ -129,13 +139,15 @@ pub struct Graph {
 impl Graph {
     pub(crate) fn new(dossier: OpId) -> Self {
         Self {
+            edition: Edition::fresh(),
             withholds_hubs: false,
             end: Op(0),
             checkpoints: checkpoints::Checkpoints::default(),
-            runs: Paged::default(),
+            hints: hints::Hints::default(),
+            runs: Shelved::default(),
             run_of_op: Groups::default(),
             singles: Archive::default(),
-            afters: Paged::default(),
+            afters: Shelved::default(),
             claims: OrdMap::new(),
             chars: Packed::default(),
             char_runs: Paged::default(),
@@ -146,7 +158,7 @@ impl Graph {
             locator: locator::Locator::default(),
             ledger: Arc::new(Ledger::new(dossier)),
             op_of_entry: Vec::new(),
-            proofs: OrdMap::new(),
+            proofs: proofs::Proofs::default(),
             seams: Vec::new(),
         }
     }
@@ -182,6 +194,11 @@ impl Graph {
         self.op_of_entry[entry.index()]
     }
 
+    /// How many permission operations arrived before `op`.
+    pub fn permissions_before(&self, op: Op) -> usize {
+        self.op_of_entry.partition_point(|&it| it < op)
+    }
+
     /// The ledger entry of a permission operation.
     pub fn entry_of(&self, op: Op) -> Option<Entry> {
         self.op_of_entry.binary_search(&op).ok().map(|index| Entry(index as u32))
@@ -189,12 +206,12 @@ impl Graph {
 
     /// The signature on this very operation, if it is kept.
     pub fn proof(&self, op: Op) -> Option<&Proof> {
-        self.proofs.get(&op)
+        self.proofs.get(op).map(|(_, proof)| proof)
     }
 
     /// Every signature that is kept, in order of arrival.
     pub fn proofs(&self) -> impl Iterator<Item = (Op, &Proof)> {
-        self.proofs.iter().map(|(&op, proof)| (op, proof))
+        self.proofs.ops_from(Op(0)).filter_map(|op| Some((op, self.proof(op)?)))
     }
 
     /// The lengths at which a [block](Graph::block) or a pack may end, in order.
@@ -209,11 +226,21 @@ impl Graph {
 
     /// The text of some stretches of characters.
     pub fn spell(&self, ranges: impl IntoIterator<Item = Range<Char>>) -> String {
-        let mut utf8 = Vec::new();
-        // With the ranges in hand, the waits on memory for their characters overlap.
-        for Range { start, end } in Vec::from_iter(ranges) {
-            self.chars.append_utf8(start as usize..end as usize, &mut utf8);
-        }
+        const IN_HAND: usize = 1024;
+        let (mut utf8, mut in_hand) = (Vec::new(), Vec::new());
+        let mut append = |in_hand: &mut Vec<Range<Char>>| {
+            for Range { start, end } in in_hand.drain(..) {
+                self.chars.append_utf8(start as usize..end as usize, &mut utf8);
+            }
+        };
+        // With many ranges in hand, the waits on memory for their characters overlap.
+        ranges.into_iter().for_each(|range| {
+            in_hand.push(range);
+            if in_hand.len() == IN_HAND {
+                append(&mut in_hand);
+            }
+        });
+        append(&mut in_hand);
         String::from_utf8(utf8).unwrap_or_default()
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Graph;
+use super::{Graph, IdCache};
 use crate::{
     Key, Log, Malformed, Op, OpId,
     codec::{Put, Reader},
@@ -14,7 +14,7 @@ use crate::{
 /// 2⁸⁰ hashes to make two of their own collide could stall those two branches, but forge nothing.
 pub(super) type ShortId = [u8; 20];
 
-fn shorten(id: OpId) -> ShortId {
+pub(super) fn shorten(id: OpId) -> ShortId {
     std::array::from_fn(|index| id.0[index])
 }
 
@@ -42,7 +42,12 @@ impl Name {
         first_at(seqs.start)..first_at(seqs.end)
     }
 
-    pub(super) fn hint(author: Key) -> [u8; 4] {
+    /// Whether it has this id, which commits to all the rest.
+    pub(crate) fn fits(&self, id: OpId) -> bool {
+        self.id == shorten(id)
+    }
+
+    pub(crate) fn hint(author: Key) -> [u8; 4] {
         std::array::from_fn(|index| author.0[index])
     }
 
@@ -69,10 +74,10 @@ impl Name {
 /// fork of theirs, so whoever follows it must be ready to ask again by name.
 #[derive(Clone, Copy, Debug)]
 pub struct ShortName {
-    pub(super) author: [u8; 4],
-    pub(super) seq: u32,
+    pub(crate) author: [u8; 4],
+    pub(crate) seq: u32,
     /// Enough of the id to tell apart forks that were not made to look alike.
-    pub(super) id: [u8; 2],
+    pub(crate) id: [u8; 2],
 }
 
 impl ShortName {
@@ -96,9 +101,14 @@ impl Log {
 impl Graph {
     /// The name of an operation.
     pub fn name(&self, op: Op) -> Name {
+        self.name_with(op, &mut IdCache::default())
+    }
+
+    pub(crate) fn name_with(&self, op: Op, cache: &mut IdCache) -> Name {
         let (branch, seq) = self.position(op);
         let branch = self.branch(branch);
-        Name::new(branch.author, branch.log, seq, self.id(op))
+        let id = branch.id_if_tip(seq).unwrap_or_else(|| self.id_of_named(op, cache));
+        Name::new(branch.author, branch.log, seq, id)
     }
 
     /// The short name of an edit, unless its log is known to be forked.

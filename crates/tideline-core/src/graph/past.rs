@@ -13,13 +13,46 @@ impl Graph {
 
     /// `past(op)`, which leaves out `op` itself.
     pub fn past(&self, op: Op) -> Cut {
-        self.history(self.piece(op).links())
+        self.past_beyond(Cut::default(), op)
+    }
+
+    /// The same, given some of it that is `known`, with all of its own past.
+    pub fn past_beyond(&self, mut known: Cut, op: Op) -> Cut {
+        // A revocation and those before it link the end of every branch between them.
+        if let Some(entry) = self.entry_of(op).filter(|&it| self.ledger().is_revocation(it)) {
+            let history = self.ledger().history([entry]);
+            let entries = self.ledger().entries().filter(|it| history.contains(it.0));
+            let links = entries.flat_map(|it| self.piece(self.op_of(it)).links());
+            self.add_history_without_walking(&mut known, &Vec::from_iter(links));
+        }
+        self.add_history(&mut known, self.piece(op).links());
+        known
     }
 
     /// Adds `ops` and their past to `cut`. The walk stops at what `cut` already holds, whose past is
     /// taken to be there too, so it costs only what it adds.
     pub fn add_history(&self, cut: &mut Cut, ops: impl IntoIterator<Item = Op>) {
         self.add_history_while(cut, ops, |_| true);
+    }
+
+    /// Those of some operations that are in the past of no other, the latest first.
+    pub fn latest_of(&self, mut ops: Vec<Op>) -> Vec<Op> {
+        // The walk goes back as far as the oldest, so permission operations are first sought in the ledger.
+        let named =
+            ops.iter().flat_map(|&op| self.last_after(op)).filter_map(|&it| self.entry_of(it));
+        let newest = named.max();
+        let is_named = |entry| {
+            newest.is_some_and(|it| it == entry || entry < it && self.ledger.in_past(entry, it))
+        };
+        ops.retain(|&op| !self.entry_of(op).is_some_and(is_named));
+        ops.sort_unstable_by_key(|&it| std::cmp::Reverse(it));
+        let mut past = self.before(ops.last().copied().unwrap_or(Op(0)));
+        ops.retain(|&op| {
+            let is_latest = !past.contains(self, op);
+            self.add_history(&mut past, [op]);
+            is_latest
+        });
+        ops
     }
 
     /// Whether `ops` and their past have more than so many pieces beyond `cut`. No more are visited.
@@ -114,7 +147,7 @@ impl Graph {
 
     /// Adds to `cut` the part of the history of `ops` that needs no walk. Usually they reach by `prev`
     /// all that arrived up to some point, and that has no past but itself.
-    pub(crate) fn add_history_without_walking(&self, cut: &mut Cut, ops: &[Op]) {
+    pub fn add_history_without_walking(&self, cut: &mut Cut, ops: &[Op]) {
         let Some(&last) = ops.iter().max() else { return };
         let (earlier, mut reached) = (self.before(last), cut.clone());
         ops.iter().for_each(|&op| reached.insert(self, op));
@@ -126,10 +159,15 @@ impl Graph {
     }
 
     /// The first operation from `op` on, along its branch, whose signature is kept.
-    pub fn next_proven(&self, op: Op) -> Option<Op> {
-        let (branch, seq) = self.position(op);
-        self.pieces_on(branch, seq..self.branch(branch).seqs.end)
-            .find_map(|piece| self.proofs.range(piece.first()..=piece.last()).next())
-            .map(|(&proven, _)| proven)
+    pub fn next_proven(&self, mut op: Op) -> Option<Op> {
+        let branch = self.branch(self.position(op).0);
+        // The signatures and the branch take turns to skip ahead.
+        loop {
+            let proven = self.proofs.ops_from(op).next()?;
+            op = branch.op_at(Some(branch.end_before(proven)).filter(|&it| it < branch.seqs.end)?);
+            if op == proven {
+                return Some(op);
+            }
+        }
     }
 }

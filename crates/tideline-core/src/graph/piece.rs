@@ -157,7 +157,7 @@ impl<'a> Piece<'a> {
     }
 
     /// Whether it is something that a peer signs unasked, and that changes no text: a record, a
-    /// mark, a claim, the note of a move or of a line's fate, or a choice that settles no mark.
+    /// mark, a claim, a reliance, the note of a move or of a line's fate, or a choice that settles no mark.
     pub fn is_note(&self) -> bool {
         match self.effect() {
             Effect::Edit(
@@ -166,7 +166,8 @@ impl<'a> Piece<'a> {
                 | Edit::Moved(_)
                 | Edit::Restored(_)
                 | Edit::MovedLines(_)
-                | Edit::Claim(_),
+                | Edit::Claim(_)
+                | Edit::Rely(_),
             ) => true,
             Effect::Edit(Edit::Choose { marks, .. }) => marks.is_empty(),
             _ => self.is_line_record(),
@@ -255,7 +256,7 @@ impl Graph {
     }
 
     /// The operations that arrived in `ops`, in order.
-    pub fn pieces(&self, ops: Range<Op>) -> impl Iterator<Item = Piece<'_>> {
+    pub fn pieces(&self, ops: Range<Op>) -> impl ExactSizeIterator<Item = Piece<'_>> {
         let (start, end) = (ops.start.0, ops.end.0);
         let runs = if start < end {
             self.run_of_op.of(start)..self.run_of_op.of(end - 1) + 1
@@ -283,8 +284,9 @@ impl Graph {
     /// The operations at `seqs` of one branch, in order.
     pub fn pieces_on(&self, branch: BranchId, seqs: Range<u32>) -> impl Iterator<Item = Piece<'_>> {
         let branch = self.branch(branch);
-        let runs = if seqs.is_empty() { &[] } else { &branch.runs[branch.run_at(seqs.start)..] };
-        runs.iter().map_while(move |&(_, first)| self.run_of(first).within(&seqs))
+        let runs =
+            if seqs.is_empty() { 0..0 } else { branch.run_at(seqs.start)..branch.runs.len() };
+        runs.map_while(move |run| self.run_of(branch.runs[run].1).within(&seqs))
     }
 
     /// The operations in `want` but not in `have`, in order of arrival.

@@ -54,12 +54,22 @@ impl Piece<'_> {
             Effect::Edit(Edit::Claim(claim)) => {
                 CATALOGUE_EDIT + claim.ranges.len() as u64 * CLAIMED_RANGE + claim.length() as u64
             }
+            Effect::Edit(Edit::Suggest(it)) => {
+                let formats = it.formats.len() as u64 * DELETED_RANGE;
+                FORMAT + formats + text_size(it.bytes() + it.claimed_author.len())
+            }
+            Effect::Edit(Edit::Answer(it)) => {
+                FORMAT + (it.edits.len() + it.settles.len()) as u64 * CLAIMED_RANGE
+            }
             Effect::Edit(Edit::Format(format)) => FORMAT + text_size(format.value.len()),
             Effect::Edit(Edit::Moved(_) | Edit::Restored(_) | Edit::MovedLines(_)) => {
                 CATALOGUE_EDIT + 4 * LINK
             }
             Effect::Edit(Edit::Set { setting: Setting::Transcribed(record), .. }) => {
                 CATALOGUE_EDIT + text_size(record.size_bytes())
+            }
+            Effect::Edit(Edit::Set { setting: Setting::KeyCard(card), .. }) => {
+                card.keys().len() as u64 * CATALOGUE_EDIT + text_size(card.size_bytes())
             }
             Effect::Edit(edit) => CATALOGUE_EDIT + text_size(edit.text().map_or(0, str::len)),
             Effect::Permission { entry, kept_edits } => {

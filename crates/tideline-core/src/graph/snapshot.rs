@@ -1,34 +1,39 @@
 //! The graph's part of a snapshot: its tables, in local handles.
 //!
-//! Reading does not add the operations again one by one. The runs are decoded in one pass, each index
-//! over them is built in another, and the operations that are not keystrokes stay in an [`Archive`].
+//! Reading does not add the operations again one by one. The ids, the runs and all that runs refer to are
+//! [shelved](crate::shelved), and only the indexes over them are read.
 
 use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
 
-use super::{AfterId, Body, BranchId, Graph, Run, Single, StoredAfter, checkpoints::Checkpoints};
+use super::{
+    AfterId, Body, BranchId, Graph, Run, Single, StoredAfter, branch::Runs, proofs::Proofs,
+};
 use crate::{
     Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal, Side,
     archive::Archive,
+    bits::Groups,
     codec::{Put, Reader},
     operation::{LinkReader, LinkWriter},
-    paged::Paged,
+    parts::{Parts, PartsWriter},
     rule::Entry,
+    shelved::{Shelvable, Shelved, Shelves, Writer},
     storable::{Storable, store_fields},
 };
 
 const WHAT: &str = "a snapshot";
+/// A whole number of their pages in memory, each of which is then one copy.
+const CHARS_AN_ITEM: usize = 64 << 10;
 
 /// The first byte of a run: one kind, and any of the flags.
 mod tag {
     pub const KIND: u8 = 0b11;
     pub const TYPING: u8 = 0;
     pub const ERASING: u8 = 1;
-    /// The next of the singles. The number of characters that it makes follows.
     pub const SINGLE: u8 = 2;
-    /// The run has the next of the `after`s.
+    /// The run has an `after`.
     pub const HAS_AFTER: u8 = 0b100;
-    /// The run is not on the same branch as the last, so its branch follows.
-    pub const HAS_BRANCH: u8 = 0b1000;
+    /// The run does not carry on from the last, so its branch and seq follow.
+    pub const HAS_PLACE: u8 = 0b1000;
     /// Typing hangs after its anchor, or erasing goes backward.
     pub const DIRECTION: u8 = 0b1_0000;
 }
@@ -37,197 +42,231 @@ fn flag(is_set: bool, flag: u8) -> u8 {
     if is_set { flag } else { 0 }
 }
 
-impl Graph {
-    /// Writes the ids that are kept, end to end.
-    pub(crate) fn write_checkpoints(&self, out: &mut Vec<u8>) {
-        self.checkpoints.ids().for_each(|id| out.put(&id.0));
+/// A number that never falls, and is stored as its steps.
+#[derive(Default)]
+struct Rising(u32);
+
+impl Rising {
+    fn store(&mut self, number: u32, out: &mut Vec<u8>) {
+        out.put_number(number - std::mem::replace(&mut self.0, number));
     }
 
-    /// Writes all the rest.
-    pub(crate) fn write_tables(&self, out: &mut Vec<u8>) {
-        out.put_bytes(self.spell(Some(0..self.char_count())).as_bytes());
-        self.op_of_entry.store(out);
-        self.ledger.entries().for_each(|entry| self.ledger.get(entry).encode(out));
-        self.singles.store(out);
-        self.afters.store(out);
-        self.claims.store(out);
-        self.seams.store(out);
-        self.proofs.store(out);
-        Vec::from_iter(self.branches().map(|(id, _)| Growth::of(self, id))).store(out);
-        self.write_runs(out);
+    #[inline]
+    fn load(&mut self, from: &mut Reader) -> Result<u32, Malformed> {
+        self.0 += from.number()?;
+        Ok(self.0)
     }
+}
 
-    fn write_runs(&self, out: &mut Vec<u8>) {
-        out.put_count(self.runs.len());
-        let mut char_runs = self.char_runs.iter().zip(self.char_run_of_char.starts()).peekable();
-        let mut last_branch = BranchId(0);
-        for (index, run) in self.runs.iter().enumerate() {
-            let chars =
-                char_runs.next_if(|&(&it, _)| it as usize == index).map_or(0, |(_, first)| {
-                    char_runs.peek().map_or(self.char_count(), |&(_, next)| next) - first
-                });
-            let count = self.run_ops(index).len() as u32;
-            let (kind, direction, number, char) = match run.body {
-                Body::Typing { anchor, .. } => {
-                    (tag::TYPING, anchor.side == Side::After, count, Some(anchor.char))
-                }
-                Body::Erasing { first, backward } => (tag::ERASING, backward, count, Some(first)),
-                Body::Single(_) => (tag::SINGLE, false, chars, None),
+impl Shelvable for Run {
+    fn store_all(runs: &[Self], out: &mut Vec<u8>) {
+        let [mut ops, mut chars, mut singles, mut afters] = <[Rising; 4]>::default();
+        for (nth, run) in runs.iter().enumerate() {
+            let (kind, direction) = match run.body {
+                Body::Typing { anchor, .. } => (tag::TYPING, anchor.side == Side::After),
+                Body::Erasing { backward, .. } => (tag::ERASING, backward),
+                Body::Single(_) => (tag::SINGLE, false),
             };
-            let has_branch = std::mem::replace(&mut last_branch, run.branch) != run.branch;
+            let has_place = nth == 0 || runs[nth - 1].branch != run.branch;
             out.put_byte(
                 kind | flag(direction, tag::DIRECTION)
                     | flag(run.after.is_some(), tag::HAS_AFTER)
-                    | flag(has_branch, tag::HAS_BRANCH),
+                    | flag(has_place, tag::HAS_PLACE),
             );
-            if has_branch {
-                out.put_number(run.branch.0);
+            ops.store(run.first.0, out);
+            if has_place {
+                (run.branch, run.seq).store(out);
             }
-            out.put_number(number);
-            char.inspect(|&char| out.put_number(char));
+            run.after.inspect(|after| afters.store(after.0.get() - 1, out));
+            match run.body {
+                Body::Typing { anchor, first } => {
+                    anchor.char.store(out);
+                    chars.store(first, out);
+                }
+                Body::Erasing { first, .. } => first.store(out),
+                Body::Single(index) => singles.store(index, out),
+            }
         }
     }
-}
 
-/// A graph that has been read from a snapshot, and still lacks its ids.
-pub(crate) struct Unnamed(Graph);
-
-impl Unnamed {
-    /// Reads what [`Graph::write_tables`] wrote.
-    pub fn read(dossier: OpId, from: &mut Reader) -> Result<Self, Refusal> {
-        let mut graph = Graph::new(dossier);
-        graph.chars.extend_from_text(from.text(usize::MAX, WHAT)?);
-        graph.op_of_entry = Vec::load(from)?;
-        let ledger = Arc::make_mut(&mut graph.ledger);
-        for _ in &graph.op_of_entry {
-            ledger.insert(Permission::decode(from)?)?;
+    fn load_all(count: usize, from: &mut Reader) -> Result<Vec<Self>, Refusal> {
+        let [mut ops, mut chars, mut singles, mut afters] = <[Rising; 4]>::default();
+        let mut runs = Vec::<Self>::with_capacity(count);
+        for _ in 0..count {
+            let (tag, first) = (from.byte()?, Op(ops.load(from)?));
+            let (branch, seq) = match runs.last().filter(|_| tag & tag::HAS_PLACE == 0) {
+                Some(last) => (last.branch, last.seq + (first.0 - last.first.0)),
+                None => Storable::load(from)?,
+            };
+            let after = (tag & tag::HAS_AFTER != 0).then(|| afters.load(from)).transpose()?;
+            let after = after.map(|index| AfterId(NonZeroU32::MIN.saturating_add(index)));
+            let direction = tag & tag::DIRECTION != 0;
+            let body = match tag & tag::KIND {
+                tag::TYPING => {
+                    let side = if direction { Side::After } else { Side::Before };
+                    let anchor = Anchor { char: from.number()?, side, is_line: false };
+                    Body::Typing { anchor, first: chars.load(from)? }
+                }
+                tag::ERASING => Body::Erasing { first: from.number()?, backward: direction },
+                _ => Body::Single(singles.load(from)?),
+            };
+            runs.push(Self { first, branch, seq, after, body });
         }
-        graph.singles = Archive::load(from)?;
-        graph.afters = Paged::load(from)?;
-        graph.claims = Storable::load(from)?;
-        graph.seams = Vec::load(from)?;
-        graph.proofs = Storable::load(from)?;
-        let mut growths = Vec::<Growth>::load(from)?;
-        graph.read_runs(&mut growths, from)?;
-        graph.regrow_branches(growths);
-        Ok(Self(graph))
-    }
-
-    /// Gives it the ids that [`Graph::write_checkpoints`] wrote.
-    pub fn name(self, ids: Vec<u8>) -> Result<Graph, Malformed> {
-        let Self(mut graph) = self;
-        let is_indexed = Vec::from_iter(graph.branches.iter().map(|branch| branch.is_indexed));
-        let ends = graph.runs.iter().skip(1).map(|next| next.first).chain([graph.end]);
-        let kept = graph.runs.iter().zip(ends).flat_map(|(run, end)| {
-            let stride = Checkpoints::stride(run.body, is_indexed[run.branch.index()]);
-            (run.first.0..end.0).step_by(stride as usize)
-        });
-        graph.checkpoints =
-            Checkpoints::restore(kept.collect(), ids).ok_or(Malformed::Truncated)?;
-        (0..graph.branches.len() as u32).for_each(|id| graph.recompute_tip_id(BranchId(id)));
-
-        let indexed = graph.branches.iter().filter(|branch| branch.is_indexed);
-        let ops = indexed.flat_map(|branch| branch.seqs.clone().map(|seq| branch.op_at(seq)));
-        let ids = ops.map(|op| (graph.checkpoints.at_or_before(op), op));
-        graph.locator.indexed.extend(ids, graph.end);
-        Ok(graph)
-    }
-}
-
-/// A branch, as a snapshot describes it and as its runs are then read.
-struct Growth {
-    author: Key,
-    log: Log,
-    prev: Option<Op>,
-    /// The seq of its next run.
-    end: u32,
-    run_count: u32,
-    runs: Vec<(u32, Op)>,
-    afters: Vec<(u32, AfterId)>,
-}
-
-store_fields!(Growth { author, log, prev, end, run_count; runs, afters });
-
-impl Growth {
-    fn of(graph: &Graph, id: BranchId) -> Self {
-        let branch = graph.branch(id);
-        Self {
-            author: branch.author,
-            log: branch.log,
-            prev: graph.prev(branch.op_at(branch.seqs.start)),
-            end: branch.seqs.start,
-            run_count: branch.runs.len() as u32,
-            runs: Vec::new(),
-            afters: Vec::new(),
-        }
+        Ok(runs)
     }
 }
 
 impl Graph {
-    fn read_runs(&mut self, growths: &mut [Growth], from: &mut Reader) -> Result<(), Malformed> {
-        growths.iter_mut().for_each(|growth| growth.runs.reserve_exact(growth.run_count as usize));
-        let (mut branch, mut next_char, mut next_single) = (BranchId(0), 0, 0);
-        let mut next_after = NonZeroU32::MIN;
-        for _ in 0..from.number()? {
-            let tag = from.byte()?;
-            if tag & tag::HAS_BRANCH != 0 {
-                branch = BranchId(from.number()?);
-            }
-            let (number, direction) = (from.number()?, tag & tag::DIRECTION != 0);
-            let (body, count, chars) = match tag & tag::KIND {
-                tag::TYPING => {
-                    let side = if direction { Side::After } else { Side::Before };
-                    let anchor = Anchor { char: from.number()?, side, is_line: false };
-                    (Body::Typing { anchor, first: next_char }, number, number)
-                }
-                tag::ERASING => {
-                    (Body::Erasing { first: from.number()?, backward: direction }, number, 0)
-                }
-                _ => {
-                    next_single += 1;
-                    (Body::Single(next_single - 1), 1, number)
-                }
-            };
-            if chars > 0 {
-                self.start_char_run(next_char);
-                next_char += chars;
-            }
-            let growth = &mut growths[branch.index()];
-            let (first, seq) = (self.end, growth.end);
-            let after = (tag & tag::HAS_AFTER != 0).then_some(AfterId(next_after));
-            if let Some(after) = after {
-                growth.afters.push((seq, after));
-                next_after = next_after.saturating_add(1);
-            }
-            growth.runs.push((seq, first));
-            growth.end += count;
-            self.runs.push(Run { first, branch, seq, after, body });
-            self.end.0 += count;
+    /// Writes the pages that are shelved, and adds everything else to `out`.
+    pub(crate) fn write_snapshot(&self, writer: &mut Writer, out: &mut PartsWriter) {
+        self.checkpoints.ids.write(writer, out.item());
+        self.runs.write(writer, out.item());
+        self.afters.write(writer, out.item());
+        self.singles.write(writer, out.item());
+        self.proofs.write(self.end, writer, out.item());
+        let (char_count, branch_count) = (self.char_count(), self.branches.len() as u32);
+        (self.end, char_count, branch_count).store(out.item());
+        for start in (0..char_count).step_by(CHARS_AN_ITEM) {
+            let chars = start..char_count.min(start.saturating_add(CHARS_AN_ITEM as u32));
+            out.item().put_bytes(self.spell([chars]).as_bytes());
         }
-        self.run_of_op = self.runs.iter().map(|run| run.first.0).collect();
-        Ok(())
+        self.checkpoints.groups.store(out.item());
+        self.run_of_op.store(out.item());
+        let (item, mut runs) = (out.item(), Rising::default());
+        self.char_run_of_char.store(item);
+        self.char_runs.iter().for_each(|&run| runs.store(run, item));
+        let item = out.item();
+        self.op_of_entry.store(item);
+        self.ledger.entries().for_each(|entry| self.ledger.get(entry).encode(item));
+        self.claims.store(out.item());
+        self.seams.store(out.item());
+        self.branches().for_each(|(id, _)| Growth::store(self, id, out.item()));
+    }
+}
+
+/// A graph that has been read from a snapshot, without a look at any page. That leaves its branches.
+pub(crate) struct Branchless(Graph, Vec<Growth>);
+
+impl Branchless {
+    /// Reads what [`Graph::write_snapshot`] wrote.
+    pub fn read(dossier: OpId, shelves: &mut Shelves, from: &mut Parts) -> Result<Self, Refusal> {
+        let mut graph = Graph::new(dossier);
+        graph.checkpoints.ids = from.item(|it| Shelved::read(shelves, it))?;
+        graph.runs = from.item(|it| Shelved::read(shelves, it))?;
+        graph.afters = from.item(|it| Shelved::read(shelves, it))?;
+        graph.singles = from.item(|it| Archive::read(shelves, it))?;
+        graph.proofs = from.item(|it| Proofs::read(shelves, it))?;
+        let (end, char_count, branch_count): (_, u32, u32) = from.item(Storable::load)?;
+        graph.end = end;
+        for _ in (0..char_count).step_by(CHARS_AN_ITEM) {
+            from.item(|it| {
+                graph.chars.extend_from_text(it.text(usize::MAX, WHAT)?);
+                Ok(())
+            })?;
+        }
+        graph.checkpoints.groups = from.item(Groups::load)?;
+        graph.run_of_op = from.item(Groups::load)?;
+        from.item(|it| {
+            graph.char_run_of_char = Groups::load(it)?;
+            let mut runs = Rising::default();
+            for _ in 0..graph.char_run_of_char.len() {
+                graph.char_runs.push(runs.load(it)?);
+            }
+            Ok(())
+        })?;
+        from.item(|it| {
+            graph.op_of_entry = Vec::load(it)?;
+            let ledger = Arc::make_mut(&mut graph.ledger);
+            for _ in &graph.op_of_entry {
+                ledger.insert(Permission::decode(it)?)?;
+            }
+            Ok(())
+        })?;
+        graph.claims = from.item(Storable::load)?;
+        graph.seams = from.item(Vec::load)?;
+        let growths = (0..branch_count).map(|_| from.item(Growth::load));
+        Ok(Self(graph, growths.collect::<Result<_, _>>()?))
     }
 
     /// Each branch is finished before the next is started, since a fork inherits from its parent.
-    fn regrow_branches(&mut self, growths: Vec<Growth>) {
+    pub fn regrow(self) -> Graph {
+        let Self(mut graph, growths) = self;
         let mut claims = BTreeMap::<BranchId, Vec<_>>::new();
-        for (&op, grants) in &self.claims {
-            let (id, seq) = self.position(op);
+        for (&op, grants) in &graph.claims {
+            let (id, seq) = graph.position(op);
             claims.entry(id).or_default().push((seq, Arc::clone(grants)));
         }
-        for Growth { author, log, prev, end, runs, mut afters, .. } in growths {
-            afters.retain(|&(_, after)| self.names_a_permission(after));
-            let id = self.start_branch(author, log, prev);
-            let branch = Arc::make_mut(&mut self.branches[id.index()]);
-            branch.seqs.end = end;
-            self.whole.raise(id, end);
-            branch.run_of_seq = runs.iter().map(|&(seq, _)| seq - branch.seqs.start).collect();
-            branch.runs = runs;
-            afters.into_iter().for_each(|(seq, after)| branch.last_after.set_from(seq, after));
+        for Growth { author, log, prev, end, tip_id, last_afters, runs, run_of_seq } in growths {
+            let id = graph.start_branch(author, log, prev);
+            let branch = Arc::make_mut(&mut graph.branches[id.index()]);
+            (branch.seqs.end, branch.runs, branch.run_of_seq) = (end, runs, run_of_seq);
+            branch.tip_id = tip_id.unwrap_or_else(|| graph.checkpoints.at_or_before(branch.tip()));
+            graph.whole.raise(id, end);
+            last_afters.into_iter().for_each(|(seq, after)| branch.last_after.set_from(seq, after));
             for (seq, grants) in claims.remove(&id).unwrap_or_default() {
                 branch.claim_from(seq, &grants);
             }
         }
+        let indexed = graph.branches.iter().filter(|branch| branch.is_indexed);
+        let ops = indexed.flat_map(|branch| branch.seqs.clone().map(|seq| branch.op_at(seq)));
+        let ids = ops.map(|op| (graph.checkpoints.at_or_before(op), op));
+        graph.locator.indexed.extend(ids, graph.end);
+        graph
+    }
+}
+
+/// A branch, as a snapshot describes it.
+struct Growth {
+    author: Key,
+    log: Log,
+    prev: Option<Op>,
+    end: u32,
+    /// Unless its last operation is a checkpoint.
+    tip_id: Option<OpId>,
+    last_afters: Vec<(u32, AfterId)>,
+    runs: Runs,
+    run_of_seq: Groups,
+}
+
+impl Growth {
+    fn store(graph: &Graph, id: BranchId, out: &mut Vec<u8>) {
+        let branch = graph.branch(id);
+        let prev = branch.parent.map(|it| graph.op_on_path(it, branch.seqs.start - 1));
+        (branch.author, branch.log, prev).store(out);
+        branch.seqs.end.store(out);
+        (!graph.checkpoints.groups.is_start(branch.tip().0)).then_some(branch.tip_id).store(out);
+        out.put_list(branch.last_after.since(branch.seqs.start), Storable::store);
+        let [mut seqs, mut ops] = <[Rising; 2]>::default();
+        out.put_count(branch.runs.len());
+        for &(seq, first) in branch.runs.iter() {
+            seqs.store(seq, out);
+            ops.store(first.0, out);
+        }
+    }
+
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        let (author, log, prev) = Storable::load(from)?;
+        let (end, tip_id, last_afters) = Storable::load(from)?;
+        let [mut seqs, mut ops] = <[Rising; 2]>::default();
+        let count = from.count(from.rest().len(), WHAT)?;
+        let mut runs = Vec::with_capacity(count);
+        for _ in 0..count {
+            runs.push((seqs.load(from)?, Op(ops.load(from)?)));
+        }
+        let start = runs.first().map_or(0, |it| it.0);
+        let run_of_seq = runs.iter().map(|&(seq, _)| seq - start).collect();
+        let runs = Runs::from(&runs[..]);
+        Ok(Self { author, log, prev, end, tip_id, last_afters, runs, run_of_seq })
+    }
+}
+
+impl Storable for AfterId {
+    fn store(&self, out: &mut Vec<u8>) {
+        out.put_number(self.0.get() - 1);
+    }
+
+    fn load(from: &mut Reader) -> Result<Self, Refusal> {
+        Ok(Self(NonZeroU32::MIN.saturating_add(from.number()?)))
     }
 }
 

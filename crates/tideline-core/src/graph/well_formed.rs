@@ -138,6 +138,16 @@ impl Graph {
         branch.log == Log::Edits && branch.author == author
     }
 
+    /// Nobody can reword a colleague's suggestion, or pass a colleague's text off as a copy that may be hidden.
+    pub(crate) fn check_ownership(&self, author: Key, edit: &Edit) -> Result<(), Malformed> {
+        let own = match edit {
+            Edit::Suggest(it) => it.replaces.as_slice(),
+            Edit::Answer(it) => &it.edits,
+            _ => return Ok(()),
+        };
+        require(own.iter().all(|&op| self.is_edit_by(op, author)), "expected the author's own edit")
+    }
+
     pub(crate) fn check_edit(&self, edit: &Edit) -> Result<(), Malformed> {
         edit.check_size()?;
         match edit {
@@ -183,6 +193,21 @@ impl Graph {
                 require(is_placed, "a restored run must be from one insertion, and to one")?;
                 self.check_edits(&[run.cut])
             }
+            Edit::Suggest(it) => {
+                let is_over_text = self.is_text(it.first) && self.is_text(it.last);
+                require(it.was.is_empty() || is_over_text, "a suggestion can replace only text")?;
+                require(
+                    it.replaces.is_none_or(|op| self.suggested(op).is_some()),
+                    "a suggestion can reword only a suggestion",
+                )
+            }
+            Edit::Answer(it) => {
+                let is_linked = self.suggested(it.suggestion).is_some()
+                    && it.settles.iter().all(|&op| self.answer(op).is_some());
+                require(is_linked, "an answer must name a suggestion, and settle only answers")?;
+                self.check_edits(&it.edits)
+            }
+            Edit::Rely(op) => require(self.answer(*op).is_some(), "expected a link to an answer"),
             Edit::Seen { tips, .. } => self.check_edits(tips),
             Edit::Mark { at, sides: edits } | Edit::Choose { at, marks: edits, .. } => {
                 require(self.is_text(*at), "a mark or a choice must be anchored in text")?;
@@ -217,6 +242,7 @@ impl Graph {
                 !name.is_empty() && !name.contains(char::is_control),
                 "a person's name must be one line of text",
             ),
+            Setting::KeyCard(ref card) => card.check_form(),
             Setting::Exhibit { ref attachment, .. } => attachment.check_size(),
             Setting::Unfinished(_, None) => Ok(()),
             Setting::DocumentName(document, _)
@@ -227,7 +253,9 @@ impl Graph {
                 require(is_document, "expected a link to a document")
             }
             Setting::Version(..) | Setting::ProvenVersion(_) => Ok(()),
-            Setting::Remark(remark, _) => self.check_remark(remark),
+            Setting::Remark(remark, _) | Setting::ClaimedAuthor(remark, _) => {
+                self.check_remark(remark)
+            }
             Setting::Resolved(comment, _) => self.check_comment(comment),
         }
     }

@@ -3,7 +3,9 @@
 
 use std::ops::Range;
 
-use super::{Attachment, Format, Key, OpId, Transcription, WithheldHub, hub};
+use super::{
+    Answer, Attachment, Format, Key, KeyCard, OpId, Suggested, Transcription, WithheldHub, hub,
+};
 use crate::{
     Malformed, Refusal,
     codec::{Put, Reader},
@@ -73,6 +75,8 @@ pub enum Setting {
     Title(String),
     /// A person's name, which only an admin can give.
     PersonName(Key, String),
+    /// That some keys are one person's, which only an admin can record. It is a setting of each of them.
+    KeyCard(KeyCard),
     /// The name of the document that this operation created.
     DocumentName(Op, String),
     /// Whether the document that this operation created is deleted.
@@ -99,6 +103,8 @@ pub enum Setting {
     ProvenVersion(String),
     /// The text of this comment or reply, which only its author can change.
     Remark(Op, String),
+    /// The name that an imported file gives the author of this comment or reply. Only its signer can say so.
+    ClaimedAuthor(Op, String),
     /// The dossier that this one has moved to, if any, which only an admin can say.
     MovedTo(Option<OpId>),
     /// The dossier from which this one was moved. It means that only as the founder's first edit.
@@ -209,6 +215,12 @@ pub enum Edit {
     MovedLines(Move),
     /// Says that a change concerns more text than it inserts or deletes. It changes no text.
     Claim(Claim),
+    /// Proposes a change to text.
+    Suggest(Box<Suggested>),
+    /// Accepts or rejects a suggestion.
+    Answer(Box<Answer>),
+    /// Says that its author is editing the text which this acceptance inserted, so that is never hidden as a second copy.
+    Rely(Op),
 }
 
 /// Text that a change concerns, whether or not it inserts or deletes that.
@@ -337,6 +349,18 @@ impl Edit {
                 out.put_list(ranges, |range, out| encode_range(range, links, out));
                 out.put_byte(*kind as u8);
             }
+            Self::Suggest(suggested) => {
+                out.put_byte(14);
+                suggested.encode(links, out);
+            }
+            Self::Answer(answer) => {
+                out.put_byte(15);
+                answer.encode(links, out);
+            }
+            Self::Rely(acceptance) => {
+                out.put_byte(16);
+                links.op(*acceptance, out);
+            }
         }
     }
 
@@ -397,6 +421,9 @@ impl Edit {
                     _ => return Err(Malformed::Unknown("kind of claim").into()),
                 },
             }),
+            14 => Self::Suggest(Suggested::decode(links, from)?.into()),
+            15 => Self::Answer(Answer::decode(links, from)?.into()),
+            16 => Self::Rely(links.op(from)?),
             _ => return Err(Malformed::Unknown("kind of edit").into()),
         })
     }
@@ -422,8 +449,12 @@ impl Edit {
             | Self::Set { setting: Setting::Exhibit { name: text, .. }, .. }
             | Self::Set { setting: Setting::Version(text, _) | Setting::Remark(_, text), .. }
             | Self::Set { setting: Setting::ProvenVersion(text), .. }
+            | Self::Set { setting: Setting::ClaimedAuthor(_, text), .. }
             | Self::Set { setting: Setting::DocumentName(_, text), .. } => Some(text),
+            Self::Suggest(suggested) => Some(&suggested.text),
             Self::Delete { .. }
+            | Self::Answer(_)
+            | Self::Rely(_)
             | Self::Set { .. }
             | Self::Seen { .. }
             | Self::Moved(_)
@@ -449,6 +480,11 @@ impl Edit {
             Self::NewDocument { .. } | Self::Set { .. } => {
                 (text_bytes, limits::NAME_BYTES, "a name")
             }
+            Self::Suggest(suggested) => (usize::from(!suggested.fits()), 0, "a suggestion"),
+            Self::Answer(it) => {
+                (it.edits.len().max(it.settles.len()), limits::ANSWER_LINKS, "an answer")
+            }
+            Self::Rely(_) => return Ok(()),
             Self::Format(_) => (text_bytes, limits::FORMAT_BYTES, "a format"),
             Self::Moved(moved) | Self::Restored(moved) | Self::MovedLines(moved) => {
                 (moved.copy.len(), limits::COPY_CHARS, "a move")
@@ -474,6 +510,7 @@ impl Setting {
         matches!(
             self,
             Self::PersonName(..)
+                | Self::KeyCard(_)
                 | Self::Hub(..)
                 | Self::HubOnLink(..)
                 | Self::WithheldHub(_)
@@ -496,6 +533,10 @@ impl Setting {
                 out.put_byte(1);
                 out.put(&who.0);
                 out.put_bytes(name.as_bytes());
+            }
+            Self::KeyCard(card) => {
+                out.put_byte(26);
+                card.encode(out);
             }
             Self::DocumentName(document, name) => {
                 out.put_byte(2);
@@ -544,6 +585,11 @@ impl Setting {
                 out.put_byte(11);
                 links.op(*remark, out);
                 out.put_bytes(text.as_bytes());
+            }
+            Self::ClaimedAuthor(remark, name) => {
+                out.put_byte(17);
+                links.op(*remark, out);
+                out.put_bytes(name.as_bytes());
             }
             Self::MovedTo(dossier) => {
                 out.put_byte(7);
@@ -602,8 +648,10 @@ impl Setting {
             14 => Self::Transcribed(Box::new(Transcription::decode(from)?)),
             15 => Self::ExposedHubOnLink(Key::decode(from)?, name(from)?, from.flag()?),
             16 => Self::ProvenVersion(name(from)?),
+            17 => Self::ClaimedAuthor(links.op(from)?, name(from)?),
             20 => Self::RemovalLost(Key::decode(from)?, from.flag()?),
             21 => Self::GivenUp(OpId::decode(from)?),
+            26 => Self::KeyCard(KeyCard::decode(from)?),
             tag @ (hub::LISTING | hub::ON_LINK) => Self::decode_hub(tag, from)?,
             _ => return Err(Malformed::Unknown("setting").into()),
         })

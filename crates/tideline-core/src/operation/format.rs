@@ -34,6 +34,8 @@ impl Attribute {
     pub const SEAM: Self = Self(9);
     /// The way in which a line or a cell runs, if any of its characters has this.
     pub const DIRECTION: Self = Self(10);
+    /// The label by which references find the clause that these words are in.
+    pub const ANCHOR: Self = Self(11);
 
     /// Whether it records what became of a line, and so is no part of how a document looks.
     pub fn is_line_record(self) -> bool {
@@ -50,12 +52,17 @@ impl Attribute {
         self.0
     }
 
+    pub(super) fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        let number = Some(from.byte()?).filter(|&it| it < limits::ATTRIBUTES);
+        number.map(Self).ok_or(Malformed::Unknown("attribute"))
+    }
+
     /// Whether an honest author lets this value [grow](Growth) over text that is typed after it.
     pub fn grows_with(self, value: &str) -> bool {
         match self {
             Self::PARAGRAPH | Self::NOTE | Self::GONE | Self::SEAM => false,
             // A removal grows, or typing at its end would bring the old link back.
-            Self::LINK => value.is_empty(),
+            Self::LINK | Self::ANCHOR => value.is_empty(),
             _ => true,
         }
     }
@@ -125,10 +132,7 @@ impl Format {
                 3 => Growth::Heads,
                 _ => return Err(Malformed::Unknown("growth of a format").into()),
             },
-            attribute: match from.byte()? {
-                number if number < limits::ATTRIBUTES => Attribute(number),
-                _ => return Err(Malformed::Unknown("attribute").into()),
-            },
+            attribute: Attribute::decode(from)?,
             value: from.text(limits::FORMAT_BYTES, "a format")?.into(),
             replaces: from.option(|from| links.op(from))?,
         })

@@ -75,7 +75,7 @@ impl OpId {
     /// The dossier is the hash's key rather than a prefix, which saves a keystroke a third of its
     /// hashing.
     pub(crate) fn of(dossier: OpId, encoding: &[u8]) -> Self {
-        Self(blake3::keyed_hash(&dossier.0, encoding).into())
+        Self(super::short_hash::keyed_hash(&dossier.0, encoding))
     }
 }
 

@@ -5,8 +5,11 @@ mod edit;
 mod format;
 mod hub;
 mod id;
+mod key_card;
 mod permission;
+pub(crate) mod short_hash;
 mod signature;
+mod suggestion;
 mod transcription;
 
 pub use attachment::Attachment;
@@ -15,8 +18,10 @@ pub(crate) use edit::{LinkReader, LinkWriter};
 pub use format::{Attribute, Format, Growth};
 pub use hub::WithheldHub;
 pub use id::{Digest, Key, NotHex, OpId};
+pub use key_card::KeyCard;
 pub use permission::{Action, Charter, Founding, Permission, Role};
 pub use signature::{Proof, Signature, Signer, verify, verify_all};
+pub use suggestion::{Answer, Suggested, SuggestedFormat};
 pub use transcription::Transcription;
 
 /// Each author keeps two logs, so that the roster can be worked out with no content at all.

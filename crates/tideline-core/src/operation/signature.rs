@@ -1,6 +1,11 @@
 //! Ed25519 under ZIP-215, where checking one by one and checking in a batch always agree.
 
-use std::{convert::Infallible, panic::RefUnwindSafe, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    panic::RefUnwindSafe,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 
@@ -8,6 +13,7 @@ use super::{Key, OpId};
 use crate::{
     Malformed, Salt,
     codec::{Put, Reader},
+    limits,
 };
 
 /// An Ed25519 signature.
@@ -19,13 +25,20 @@ pub struct Signer {
     secret: SigningKey,
     key: Key,
     entropy: Option<Arc<dyn Fn() -> Salt + Send + Sync + RefUnwindSafe>>,
+    /// What it [shares](Signer::shared_secret) with others, as far as any clone has worked that out.
+    shared: Arc<Mutex<BTreeMap<Key, [u8; 32]>>>,
 }
 
 impl Signer {
     /// The signer whose secret is `seed`. One that signs a person's work needs [entropy](Signer::with_entropy).
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let secret = SigningKey::from(seed);
-        Self { key: Key(secret.verification_key().into()), secret, entropy: None }
+        Self {
+            key: Key(secret.verification_key().into()),
+            secret,
+            entropy: None,
+            shared: Arc::default(),
+        }
     }
 
     /// The same signer, with a source of bytes that never repeat, even if its computer is put back to an
@@ -57,6 +70,20 @@ impl Signer {
     /// What only this person and the holder of `other` can work out, by X25519, if that is a sound key.
     /// It must be hashed with a domain of its own before it is used.
     pub fn shared_secret(&self, other: Key) -> Option<[u8; 32]> {
+        let known = || self.shared.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(&secret) = known().get(&other) {
+            return Some(secret);
+        }
+        let secret = self.agree_with(other)?;
+        let mut known = known();
+        if known.len() >= limits::SHARED_SECRETS {
+            known.clear();
+        }
+        known.insert(other, secret);
+        Some(secret)
+    }
+
+    fn agree_with(&self, other: Key) -> Option<[u8; 32]> {
         let own = ed25519_dalek::SigningKey::try_from(self.secret.as_ref()).ok()?;
         let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
         (!other.is_weak()).then(|| other.to_montgomery().mul_clamped(own.to_scalar_bytes()).0)

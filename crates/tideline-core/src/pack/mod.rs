@@ -9,6 +9,10 @@
 //! - one for each edit in the `after` of a revocation, so that whoever holds a revocation can
 //!   prove exactly its past to the person it removes, without showing them anything later.
 //!
+//! The same pack can be written in *rows*, which is how it is stored and read, or in *columns*, which
+//! compress better. Every lane begins at an operation that the pack links, so a pack can be read whenever
+//! its own past is held, although later work on those branches has been lost, declined or set aside.
+//!
 //! # What one replica accepted, the next accepts
 //!
 //! 1. A pack is limited only by its *work*, which bounds its bytes and the time to take it.
@@ -18,7 +22,9 @@
 //!
 //! So a sender can always end a pack at its next seam, whatever the receiver holds.
 
+mod columns;
 mod confinement;
+mod lanes;
 mod orphans;
 mod read;
 mod scout;
@@ -31,10 +37,7 @@ mod witness;
 mod work;
 mod write;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use orphans::{Fate, OrphanBuffer, OrphanLimits};
 pub use select::PackOptions;
@@ -44,6 +47,8 @@ pub(crate) use stranded_outlook::Precedent;
 use witness::ShortWitness;
 pub use witness::Signed;
 pub(crate) use witness::Witness;
+pub use work::Filling;
+pub(crate) use write::Body;
 
 use crate::{
     Digest, Key, Log, Malformed, Op, OpId, Proof, Refusal, Signature, Unprovable,
@@ -54,8 +59,10 @@ use crate::{
 
 /// The first byte of a pack.
 pub const VERSION: u8 = 3;
-/// The first byte of a lean pack that has short witnesses.
-const VERSION_WITH_SHORT_WITNESSES: u8 = VERSION | 0x80;
+/// The first byte of a pack in [`columns`].
+const VERSION_IN_COLUMNS: u8 = 4;
+/// What is added to either in a lean pack that has short witnesses.
+const WITH_SHORT_WITNESSES: u8 = 0x80;
 
 /// The first byte of a record: one kind, and for edits any of the flags.
 mod tag {
@@ -118,6 +125,7 @@ impl LaneStart {
 
 /// The first fields of a pack, which say how much it will ask of its receiver.
 struct Header {
+    is_in_columns: bool,
     operations: usize,
     work: u64,
     short_witnesses: usize,
@@ -126,12 +134,15 @@ struct Header {
 
 impl Header {
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
-        let short_witnesses = match from.byte()? {
-            VERSION => 0,
-            VERSION_WITH_SHORT_WITNESSES => {
-                from.count(limits::SHORT_WITNESSES, "the list of short proofs")?
-            }
+        let first = from.byte()?;
+        let is_in_columns = match first & !WITH_SHORT_WITNESSES {
+            VERSION => false,
+            VERSION_IN_COLUMNS => true,
             _ => return Err(Malformed::Unknown("version of the pack format")),
+        };
+        let short_witnesses = match first & WITH_SHORT_WITNESSES {
+            0 => 0,
+            _ => from.count(limits::SHORT_WITNESSES, "the list of short proofs")?,
         };
         let work = from.count(limits::PACK_WORK as usize, "the work of a pack")?;
         Ok(Self {
@@ -139,7 +150,20 @@ impl Header {
             witnesses: from.count(work / work::SIGNATURE as usize, "the list of proofs")?,
             short_witnesses,
             work: work as u64,
+            is_in_columns,
         })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut out = vec![if self.is_in_columns { VERSION_IN_COLUMNS } else { VERSION }];
+        if self.short_witnesses > 0 {
+            out[0] |= WITH_SHORT_WITNESSES;
+            out.put_count(self.short_witnesses);
+        }
+        for count in [self.work as usize, self.operations, self.witnesses] {
+            out.put_count(count);
+        }
+        out
     }
 }
 
@@ -167,7 +191,11 @@ impl Pack {
             return Err(Malformed::TooLarge("a pack"));
         }
         let from = &mut Reader::new(bytes);
-        let Header { operations, work, witnesses, short_witnesses } = Header::decode(from)?;
+        let header = Header::decode(from)?;
+        if header.is_in_columns {
+            return Ok(Self { size_bytes: bytes.len(), ..columns::decode(&header, from)? });
+        }
+        let Header { operations, work, witnesses, short_witnesses, .. } = header;
         Ok(Self {
             operations,
             work,
@@ -198,13 +226,17 @@ impl Pack {
         Ok(for_work.max((header.witnesses + header.short_witnesses) * size_of::<Signature>()))
     }
 
-    /// Cuts an encoded pack into its signatures and names, its typed text and its records. They
-    /// have nothing in common, so each compresses better alone.
-    pub fn sections(bytes: &[u8]) -> Result<[&[u8]; 3], Malformed> {
+    /// Cuts an encoded pack into its columns, or else into its signatures and names, its typed text
+    /// and its records. They have nothing in common, so each compresses better alone.
+    pub fn sections(bytes: &[u8]) -> Result<Vec<&[u8]>, Malformed> {
+        let from = &mut Reader::new(bytes);
+        if Header::decode(from)?.is_in_columns {
+            return columns::sections(bytes, from);
+        }
         let pack = Self::decode(bytes)?;
         let (rest, records) = bytes.split_at(bytes.len() - pack.records.len());
         let (names, typed) = rest.split_at(rest.len() - pack.typed.len());
-        Ok([names, typed, records])
+        Ok(vec![names, typed, records])
     }
 
     /// The most work that reading it can take.
@@ -264,22 +296,13 @@ impl Pack {
         self.signed().filter_map(|signed| signed.locate(graph))
     }
 
-    /// The operation of each signature, if `graph` holds it. Those among `likely` are known by the
-    /// signatures that the graph keeps, which spares it from recomputing their ids.
-    pub(crate) fn signed_operations(
-        &self,
-        graph: &Graph,
-        likely: Range<Op>,
-    ) -> impl Iterator<Item = Option<Op>> {
-        // The second half of a signature depends on its message, whatever nonce its signer chose.
-        let key_of =
-            |it: &Signature| u128::from_le_bytes(std::array::from_fn(|index| it[32 + index]));
-        let kept = graph.proofs.range(likely).map(|(&op, proof)| (key_of(&proof.signature), op));
-        let kept = BTreeMap::from_iter(kept);
-        self.witnesses.iter().map(move |witness| {
-            let known = kept.get(&key_of(&witness.proof.signature)).copied();
-            known.or_else(|| graph.locate(&witness.name()))
-        })
+    /// How many operations an encoded pack says that it holds, and the names of what its full signatures
+    /// sign. The rest is not read.
+    pub(crate) fn outline(bytes: &[u8]) -> Result<(usize, Vec<Name>), Malformed> {
+        let from = &mut Reader::new(bytes);
+        let Header { operations, witnesses, .. } = Header::decode(from)?;
+        let signed = |_| Witness::decode(from).map(|it| it.name());
+        Ok((operations, (0..witnesses).map(signed).collect::<Result<_, _>>()?))
     }
 
     /// Checks every signature but those of short witnesses, which staging does. This is the costly

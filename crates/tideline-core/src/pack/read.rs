@@ -2,15 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{LaneStart, Pack, ShortWitness, confinement::Confinement, scout::scout, tag, work};
+use super::{
+    Body, Pack, ShortWitness,
+    confinement::Confinement,
+    lanes::{ForkedPaths, Head, Lanes},
+    scout::Scout,
+    tag, work,
+};
 use crate::{
     After, Anchor, Batch, Char, Draft, Edit, Key, Links, Malformed, Op, OpId, Permission, Proof,
     Refusal, Salt,
     codec::Reader,
     error::require,
-    graph::{BranchId, Cut, Graph},
+    graph::{Cut, Graph, IdCache},
     limits,
     operation::LinkReader,
+    rule::Entry,
 };
 
 impl Pack {
@@ -23,8 +30,11 @@ impl Pack {
     ) -> Result<Batch<'a>, Refusal> {
         // A short name may have found the wrong fork. Anything can then go wrong, through no fault of
         // the sender's, and the cure is that for a missing ancestor: a pack that is not lean.
-        let proofs = self.read_proven(&mut draft, view, is_interrupted);
-        proofs.and_then(|proofs| draft.seal(|_, op| proofs.get(&op).copied())).map_err(|refusal| {
+        let read = self.read_whole(&mut draft, view, is_interrupted);
+        let seal = |(proofs, body): (BTreeMap<Op, Proof>, _)| {
+            Ok(draft.seal(|_, op| proofs.get(&op).copied())?.came_as(body))
+        };
+        read.and_then(seal).map_err(|refusal| {
             if self.has_short_names() && refusal != Refusal::Interrupted {
                 Refusal::MissingAncestor
             } else {
@@ -40,13 +50,24 @@ impl Pack {
         view: Option<&Cut>,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<BTreeMap<Op, Proof>, Refusal> {
+        Ok(self.read_whole(draft, view, is_interrupted)?.0)
+    }
+
+    /// The same, with the pack's body if a block may have that.
+    fn read_whole(
+        &self,
+        draft: &mut Draft,
+        view: Option<&Cut>,
+        is_interrupted: &dyn Fn() -> bool,
+    ) -> Result<(BTreeMap<Op, Proof>, Option<Body>), Refusal> {
         // What a short name finds depends on the forks that lie outside a view.
         if view.is_some() && self.has_short_names() {
             return Err(Refusal::MissingAncestor);
         }
         let signed = BTreeSet::from_iter(self.witnesses.iter().map(|it| (it.author, it.id)));
         let mut confinement = view.map(Confinement::to);
-        self.read_records(draft, Some(&signed), confinement.as_mut(), is_interrupted)?;
+        let (body, paths) =
+            self.read_records(draft, Some(&signed), confinement.as_mut(), is_interrupted)?;
         let graph = draft.graph();
         let mut proofs = BTreeMap::new();
         for witness in &self.witnesses {
@@ -56,9 +77,14 @@ impl Pack {
             }
             proofs.insert(op, witness.proof);
         }
-        proofs.extend(ShortWitness::verify_all(&self.short_witnesses, graph, is_interrupted)?);
+        proofs.extend(ShortWitness::verify_all(
+            &self.short_witnesses,
+            graph,
+            &paths,
+            is_interrupted,
+        )?);
         confinement.map_or(Ok(()), |it| it.check(graph, &self.lanes, &proofs))?;
-        Ok(proofs)
+        Ok((proofs, body))
     }
 
     fn read_records(
@@ -67,24 +93,27 @@ impl Pack {
         signed: Option<&BTreeSet<(Key, OpId)>>,
         mut confinement: Option<&mut Confinement>,
         is_interrupted: &dyn Fn() -> bool,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(Option<Body>, ForkedPaths), Refusal> {
+        draft.expect(self.operations.max(self.records.len() / 2));
+        let start = draft.graph().mark();
         let mut reading = Reading {
             signed,
             needs_hubs: self.needs_hubs,
             work_left: self.work,
             draft,
-            lanes: Lanes { starts: &self.lanes, heads: vec![None; self.lanes.len()] },
+            lanes: Lanes::new(&self.lanes),
             typed: &self.typed,
             operations_left: self.operations,
         };
         let from = &mut Reader::new(&self.records);
-        let mut unscouted_bytes = self.records.len();
+        let (mut scout, mut unscouted_bytes) = (Scout::new(self.lanes.len()), self.records.len());
         while !from.rest().is_empty() {
             if is_interrupted() {
                 return Err(Refusal::Interrupted);
             }
             if from.rest().len() <= unscouted_bytes {
-                unscouted_bytes = scout(reading.draft.graph(), &reading.lanes.heads, from.rest());
+                let (graph, ids) = reading.draft.graph_and_ids();
+                unscouted_bytes = scout.look_ahead(graph, ids, &reading.lanes, from.rest());
             }
             let branches = reading.draft.graph().branches().len();
             let (prev, last) = reading.record(from)?;
@@ -95,7 +124,26 @@ impl Pack {
             reading.spend(new_branches as u64 * work::BRANCH)?;
         }
         let whole = reading.operations_left == 0 && reading.typed.is_empty();
-        Ok(require(whole, "a pack holds less than its header says")?)
+        require(whole, "a pack holds less than its header says")?;
+
+        // Another graph may have to start any branch that this one has extended.
+        let graph = reading.draft.graph();
+        let started = (graph.branches().len() - start.branches) as u64;
+        let of_records = self.work - reading.work_left - started * work::BRANCH;
+        let entries = (start.entries..graph.ledger().len()).map(|it| graph.op_of(Entry(it as u32)));
+        let ledgers = BTreeSet::from_iter(entries.map(|op| graph.position(op).0)).len() as u64;
+        let paths = reading.lanes.forked_paths(graph);
+        let body = reading.lanes.for_block(graph).and_then(|(lanes, moved)| {
+            let work = of_records + (moved + ledgers) * work::BRANCH;
+            (work <= limits::PACK_WORK).then(|| Body {
+                operations: self.operations as u32,
+                work,
+                lanes,
+                typed: self.typed.clone(),
+                records: self.records.clone(),
+            })
+        });
+        Ok((body, paths))
     }
 }
 
@@ -103,68 +151,29 @@ impl Draft<'_> {
     /// Adds a pack's operations and ignores its signatures, so whoever seals the draft must supply
     /// them. After a refusal, some of the operations may have been added.
     pub fn add_unproven(&mut self, pack: &Pack) -> Result<(), Refusal> {
-        pack.read_records(self, None, None, &|| false)
-    }
-}
-
-/// How far a lane has come.
-#[derive(Clone, Copy)]
-pub(super) struct Head {
-    op: Op,
-    pub branch: BranchId,
-    pub seq: u32,
-}
-
-struct Lanes<'a> {
-    starts: &'a [LaneStart],
-    /// Looked up on first use, since a lane may start at an operation of this very pack.
-    heads: Vec<Option<Head>>,
-}
-
-impl Lanes<'_> {
-    fn index(&self, from: &mut Reader) -> Result<usize, Malformed> {
-        let lane = from.number()? as usize;
-        require(lane < self.starts.len(), "a record names a lane that the pack lacks")?;
-        Ok(lane)
-    }
-
-    fn head(&mut self, graph: &Graph, lane: usize) -> Result<Option<Head>, Refusal> {
-        let start = &self.starts[lane];
-        if self.heads[lane].is_none() && !matches!(start, LaneStart::Empty(_)) {
-            self.advance(graph, lane, start.locate(graph).ok_or(Refusal::MissingAncestor)?);
-        }
-        Ok(self.heads[lane])
-    }
-
-    fn advance(&mut self, graph: &Graph, lane: usize, op: Op) {
-        let (branch, seq) = graph.position(op);
-        self.heads[lane] = Some(Head { op, branch, seq });
-    }
-
-    /// The author and `prev` of the next edit along a lane.
-    fn next_place(&mut self, graph: &Graph, lane: usize) -> Result<(Key, Option<Op>), Refusal> {
-        match (self.head(graph, lane)?, self.starts[lane]) {
-            (Some(head), _) => Ok((graph.branch(head.branch).author, Some(head.op))),
-            (None, LaneStart::Empty(author)) => Ok((author, None)),
-            (None, _) => Err(Refusal::MissingAncestor),
-        }
+        pack.read_records(self, None, None, &|| false).map(drop)
     }
 }
 
 /// Turns a pack's links into handles.
-struct Resolver<'a, 'b> {
+struct Resolver<'a> {
     graph: &'a Graph,
-    lanes: &'a mut Lanes<'b>,
+    ids: &'a mut IdCache,
+    lanes: &'a mut Lanes,
 }
 
-impl Resolver<'_, '_> {
-    /// Reads a link as a branch, and a seq on the way to its tip.
-    fn place(&mut self, from: &mut Reader) -> Result<(BranchId, u32), Refusal> {
+impl Resolver<'_> {
+    /// Reads a link as a lane, the head of that, and a seq on the way to the head.
+    #[inline]
+    fn place(&mut self, from: &mut Reader) -> Result<(usize, Head, u32), Refusal> {
         let lane = self.lanes.index(from)?;
-        let head = self.lanes.head(self.graph, lane)?;
+        let head = self.lanes.head(self.graph, self.ids, lane)?;
         let back = from.number()?;
-        let place = head.and_then(|head| Some((head.branch, head.seq.checked_sub(back)?)));
-        Ok(place.ok_or(Malformed::Invalid("a link goes back past the start of its log"))?)
+        let place = head.and_then(|head| Some((head, head.seq.checked_sub(back)?)));
+        let (head, seq) =
+            place.ok_or(Malformed::Invalid("a link goes back past the start of its log"))?;
+        self.lanes.note_link(lane, seq);
+        Ok((lane, head, seq))
     }
 
     fn ops(&mut self, from: &mut Reader) -> Result<Vec<Op>, Refusal> {
@@ -181,9 +190,10 @@ impl Resolver<'_, '_> {
 const NO_SUCH_CHARACTER: Malformed =
     Malformed::Invalid("an anchor names a character that does not exist");
 
-impl LinkReader for Resolver<'_, '_> {
+impl LinkReader for Resolver<'_> {
     fn op(&mut self, from: &mut Reader) -> Result<Op, Refusal> {
-        self.place(from).map(|(branch, seq)| self.graph.op_on_path(branch, seq))
+        let (_, head, seq) = self.place(from)?;
+        Ok(if seq == head.seq { head.op } else { self.graph.op_on_path(head.branch, seq) })
     }
 
     fn char(&mut self, from: &mut Reader) -> Result<Char, Refusal> {
@@ -195,7 +205,7 @@ impl LinkReader for Resolver<'_, '_> {
 /// One pack on its way into a draft. The slices shrink as records use them up.
 struct Reading<'a, 'b> {
     draft: &'a mut Draft<'b>,
-    lanes: Lanes<'a>,
+    lanes: Lanes,
     typed: &'a str,
     /// The authors and ids that the pack has signatures for, unless those are being ignored.
     signed: Option<&'a BTreeSet<(Key, OpId)>>,
@@ -204,7 +214,7 @@ struct Reading<'a, 'b> {
     work_left: u64,
 }
 
-impl<'a> Reading<'a, '_> {
+impl Reading<'_, '_> {
     /// Returns the `prev` of the record's first operation, and its last operation.
     fn record(&mut self, from: &mut Reader) -> Result<(Option<Op>, Op), Refusal> {
         let tag = from.byte()?;
@@ -214,7 +224,8 @@ impl<'a> Reading<'a, '_> {
             return Err(Malformed::Unknown("kind of record").into());
         }
         let lane = self.lanes.index(from)?;
-        let (author, prev) = self.lanes.next_place(self.draft.graph(), lane)?;
+        let (graph, ids) = self.draft.graph_and_ids();
+        let (author, prev) = self.lanes.next_place(graph, ids, lane)?;
         let (ops, salt) = if tag & tag::HAS_AFTER == 0 {
             (Vec::new(), Salt::default())
         } else {
@@ -275,7 +286,7 @@ impl<'a> Reading<'a, '_> {
 
     /// Erases along one insertion, or else along the log of whoever typed the characters.
     fn erasing(&mut self, mut links: Links, from: &mut Reader) -> Result<Op, Refusal> {
-        let (branch, seq) = self.resolver().place(from)?;
+        let (lane, Head { branch, .. }, seq) = self.resolver().place(from)?;
         let source = self.draft.graph().op_on_path(branch, seq);
         let first = self.resolver().char_in(source, from)?;
         let count = from.number()?;
@@ -283,6 +294,9 @@ impl<'a> Reading<'a, '_> {
         self.begin(count as usize)?;
         let backward = count > 1 && from.flag()?;
         let pasted = Some(self.draft.graph().chars_of(source)).filter(|chars| chars.len() > 1);
+        if pasted.is_none() && !backward {
+            self.lanes.note_link(lane, seq.saturating_add(count - 1));
+        }
 
         let mut edit = Edit::Delete { ranges: Vec::new() };
         for step in 0..count {
@@ -328,8 +342,9 @@ impl<'a> Reading<'a, '_> {
         Ok(())
     }
 
-    fn resolver(&mut self) -> Resolver<'_, 'a> {
-        Resolver { graph: self.draft.graph(), lanes: &mut self.lanes }
+    fn resolver(&mut self) -> Resolver<'_> {
+        let (graph, ids) = self.draft.graph_and_ids();
+        Resolver { graph, ids, lanes: &mut self.lanes }
     }
 }
 
@@ -362,6 +377,17 @@ mod tests {
         let (mut sender, mut receiver) = twins.unwrap();
 
         let held = sender.graph().whole();
+        // Its witness fits the twin that came first, but its lane has a full name.
+        let options = PackOptions {
+            has_short_witnesses: true,
+            short_witnesses_from: 0,
+            ..PackOptions::default()
+        };
+        let bytes = sender.graph().next_pack_with(&mut base.graph().whole(), &held, options);
+        let pack = Pack::decode(&bytes.unwrap().unwrap()).unwrap().verify().unwrap();
+        assert_eq!(pack.short_witnesses.len(), 1);
+        assert_eq!(receiver.clone().stage(&pack).err(), None);
+
         write(&mut sender, "more");
         let (graph, options) = (sender.graph(), PackOptions::default());
         let lean = PackOptions { signed: Some(&held), ..options };

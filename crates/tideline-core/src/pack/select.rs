@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{
     work,
-    write::{HeldEnds, Naming},
+    write::{Naming, Writer},
 };
 use crate::{
     Key, Op, Unprovable,
@@ -26,9 +26,11 @@ pub struct PackOptions<'a> {
     pub most_forks: Option<(Key, usize)>,
     /// A lean pack has short witnesses if it needs at least so many signatures.
     pub short_witnesses_from: usize,
-    /// It names nothing outside its own past, for a receiver who may not hold all that the sender
-    /// believes, and cannot answer.
-    pub names_only_its_past: bool,
+    /// So has one that is not lean. Its lanes have full names, along which no witness can find a wrong fork.
+    pub has_short_witnesses: bool,
+    /// It is written in columns if it has so many runs. That suits a pack which will be compressed,
+    /// from [`limits::COLUMNS_FROM_RUNS`] on.
+    pub columns_from: Option<usize>,
 }
 
 impl Default for PackOptions<'_> {
@@ -38,7 +40,8 @@ impl Default for PackOptions<'_> {
             work: limits::PACK_WORK,
             most_forks: None,
             short_witnesses_from: limits::SHORT_WITNESSES_FROM,
-            names_only_its_past: false,
+            has_short_witnesses: false,
+            columns_from: None,
         }
     }
 }
@@ -71,17 +74,21 @@ impl Graph {
         let knows_tips = options.signed.is_some_and(|signed| signed.branches().next().is_some());
         let naming = if knows_tips { Naming::Short } else { Naming::Full };
         let mut short = Vec::new();
-        if naming == Naming::Short && needed.len() >= options.short_witnesses_from {
+        if (knows_tips || options.has_short_witnesses)
+            && needed.len() >= options.short_witnesses_from
+        {
             needed.retain(|&op| {
                 let has_room = short.len() < limits::SHORT_WITNESSES;
-                self.short_witness(op).filter(|_| has_room).map(|it| short.push(it)).is_none()
+                self.short_witness(op).filter(|_| has_room).map(|it| short.push((op, it))).is_none()
             });
         }
         let witnesses = self.witnesses(needed)?;
-        let encode = |held: HeldEnds| self.encode_pack(&pieces, &witnesses, &short, held, naming);
-        let pack = match options.names_only_its_past {
-            true => encode(&self.linked_ends(&pieces, |op| have.contains(self, op))),
-            false => encode(&|it| have.seqs(self, it).end),
+        let held = |branch| have.seqs(self, branch).end;
+        let writer = Writer::of(self, &pieces, &held, naming);
+        let pack = if options.columns_from.is_some_and(|runs| pieces.len() >= runs) {
+            writer.in_columns(&witnesses, &short)
+        } else {
+            writer.body().in_rows(&witnesses, &Vec::from_iter(short.into_iter().map(|it| it.1)))
         };
         pieces.iter().for_each(|piece| have.raise(piece.branch(), piece.seqs().end));
         Ok(Some(pack))
@@ -111,7 +118,7 @@ impl Graph {
     ) -> Option<Vec<Piece<'_>>> {
         let mut lacking = self.pieces_between(have, want).peekable();
         let first = lacking.peek()?.first();
-        let mut signed = self.proofs.range(first..).map(|(&op, _)| op).peekable();
+        let mut signed = self.proofs.ops_from(first).peekable();
         // The last operation so far of each branch that does not end in a signature.
         let mut unproven = BTreeMap::<BranchId, Op>::new();
         let (mut pieces, mut work) = (Vec::new(), 0);

@@ -232,6 +232,10 @@ impl Sheet {
             {
                 self.loose.push(StrandedText::Remark(text));
             }
+            Edit::Suggest(suggested) if is_wanted => {
+                let crate::Suggested { was, text, .. } = *suggested;
+                self.loose.push(StrandedText::Remark(format!("Suggested: “{was}” → “{text}”")));
+            }
             Edit::Set { setting, .. } => self.set(by, setting, links.first().copied(), outlook),
             _ => {}
         }
@@ -260,6 +264,7 @@ impl Sheet {
                 return;
             }
             (Resolved(..) | Setting::Remark(..) | Setting::Unfinished(..), _) => return,
+            (Setting::ClaimedAuthor(..), _) => return,
             (other, _) => other,
         };
         if let Some(outlook) = outlook {

@@ -3,7 +3,7 @@
 use crate::{
     Key, Log, Malformed, Op, OpId, Proof, Refusal,
     codec::{Put, Reader},
-    graph::{Graph, Name, ShortName},
+    graph::{Graph, IdCache, Name, ShortName},
     limits, verify_all,
 };
 
@@ -44,7 +44,7 @@ impl Witness {
 /// A signature without the key and the id, which are half of a [`Witness`]. The receiver has both
 /// once it has read the pack's records, so this is checked only then.
 #[derive(Clone, Debug)]
-pub(super) struct ShortWitness {
+pub(crate) struct ShortWitness {
     pub name: ShortName,
     pub proof: Proof,
 }
@@ -60,12 +60,13 @@ impl ShortWitness {
     }
 
     /// Finds the operation of each witness and checks its signature, a batch at a time.
-    pub fn verify_all(
+    pub(super) fn verify_all(
         witnesses: &[Self],
         graph: &Graph,
+        paths: &super::lanes::ForkedPaths,
         is_interrupted: &dyn Fn() -> bool,
     ) -> Result<Vec<(Op, Proof)>, Refusal> {
-        let found = witnesses.iter().map(|it| Some((graph.locate_short(&it.name)?, it.proof)));
+        let found = witnesses.iter().map(|it| Some((paths.locate(graph, &it.name)?, it.proof)));
         let proofs = found.collect::<Option<Vec<_>>>().ok_or(Refusal::Unproven)?;
         let claim = |&(op, proof): &(Op, Proof)| {
             (graph.author(op), Proof::message(graph.id(op)), proof.signature)
@@ -109,7 +110,8 @@ impl Graph {
     pub(crate) fn witness(&self, op: Op, proof: Proof) -> Witness {
         let (branch, seq) = self.position(op);
         let branch = self.branch(branch);
-        Witness { author: branch.author, log: branch.log, seq, id: self.id(op), proof }
+        let id = self.id_of_named(op, &mut IdCache::default());
+        Witness { author: branch.author, log: branch.log, seq, id, proof }
     }
 
     /// The short witness of an operation, if it has a short name and its signature is kept.

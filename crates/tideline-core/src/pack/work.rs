@@ -26,6 +26,8 @@ const SIZE_BYTE: u64 = 3;
 const RANGE: u64 = 256;
 /// One link of an edit, with the lane that it may need.
 const LINK: u64 = 128;
+/// The least work that comes with any link, and with its short witness if it has one.
+pub(super) const LEAST_LINK: u64 = 32;
 /// Entering a permission operation in the ledger, and deciding it.
 const PERMISSION: u64 = 1536;
 /// Starting or extending a branch, with its lane and the signature at its tip.
@@ -72,33 +74,69 @@ impl Piece<'_> {
     }
 }
 
+/// How far the search for the end of a block has got.
+#[derive(Clone, Copy, Debug)]
+pub struct Filling {
+    start: Op,
+    /// The first piece that is still to be counted, or that may yet grow.
+    next: Op,
+    room: u64,
+}
+
+impl Filling {
+    /// That of a block which begins at `start`. It goes on from an `earlier` one, if that is of the same block.
+    pub fn at(start: Op, earlier: Option<Self>) -> Self {
+        let afresh = Self { start, next: start, room: crate::limits::PACK_WORK };
+        earlier.filter(|it| it.start == start).unwrap_or(afresh)
+    }
+}
+
 impl Graph {
     /// The end of the *segment* that begins at a seam: the last seam that one block could reach.
     ///
     /// Taking segments one after another from the first operation cuts the history at places that
     /// do not depend on what comes later, nor on which blocks within a segment have been joined.
     pub fn segment_end(&self, start: Op) -> Op {
-        let (seams, furthest) = (self.seams(), self.block_end(start..self.end()));
+        self.last_seam(start..self.block_end(start..self.end()))
+    }
+
+    /// The same, unless that takes reading more than so many further pieces. The next call then goes on from there.
+    pub fn seek_segment_end(&self, filling: &mut Filling, pieces: usize) -> Option<Op> {
+        Some(self.last_seam(filling.start..self.fill(filling, self.end(), pieces)?))
+    }
+
+    /// The last seam that these operations reach, or else the first after their start.
+    fn last_seam(&self, ops: Range<Op>) -> Op {
+        let seams = self.seams();
         let after = |op: Op| seams.partition_point(|&seam| seam <= op);
-        let index = after(start).max(after(furthest).saturating_sub(1));
+        let index = after(ops.start).max(after(ops.end).saturating_sub(1));
         seams.get(index).copied().unwrap_or(self.end())
     }
 
     /// The end of the longest block that can start with these operations and hold no others.
     pub fn block_end(&self, ops: Range<Op>) -> Op {
-        let mut room = crate::limits::PACK_WORK;
-        for piece in self.pieces(ops.clone()) {
+        let end = self.fill(&mut Filling::at(ops.start, None), ops.end, usize::MAX);
+        end.expect("no graph has so many pieces")
+    }
+
+    fn fill(&self, filling: &mut Filling, end: Op, most_pieces: usize) -> Option<Op> {
+        let mut room = filling.room;
+        for (count, piece) in self.pieces(filling.next..end).enumerate() {
+            (filling.next, filling.room) = (piece.first(), room);
+            if count == most_pieces {
+                return None;
+            }
             let (branch, seq) = (self.branch(piece.branch()), piece.seqs().start);
-            if seq == branch.seqs.start || branch.op_at(seq - 1) < ops.start {
+            if seq == branch.seqs.start || branch.op_at(seq - 1) < filling.start {
                 room = room.saturating_sub(BRANCH);
             }
-            match room.checked_sub(piece.work()) {
-                Some(rest) => room = rest,
-                None => {
-                    return piece.part_within(room).map_or(piece.first(), |it| Op(it.last().0 + 1));
-                }
-            }
+            let Some(rest) = room.checked_sub(piece.work()) else {
+                return Some(
+                    piece.part_within(room).map_or(piece.first(), |it| Op(it.last().0 + 1)),
+                );
+            };
+            room = rest;
         }
-        ops.end
+        Some(end)
     }
 }

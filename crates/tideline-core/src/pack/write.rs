@@ -1,22 +1,24 @@
 //! Writing packs.
+//!
+//! Where a lane begins is known only once all its links are. So the records are first written as a
+//! *skeleton*, without their links, and those are then put in: between its bytes, or in [columns](super::columns).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
-use super::{
-    Block, LaneStart, ShortWitness, VERSION, VERSION_WITH_SHORT_WITNESSES, Witness, tag, work,
-};
+use super::{Block, Header, LaneStart, ShortWitness, Witness, columns::Encoder, tag, work};
 use crate::{
-    Char, Log, Op, Unprovable,
+    Char, Edit, Log, Op, Salt, Unprovable,
     codec::Put,
     graph::{BranchId, Effect, FETCH_LINKS, Graph, Piece},
+    memo::Memo,
     operation::LinkWriter,
 };
 
+/// The most linked operations whose places a writer remembers.
+const REMEMBERED_PLACES: usize = 4096;
+
 /// For each branch, the end of the seqs that a pack's receiver holds before it.
-pub(super) type HeldEnds<'a> = &'a dyn Fn(BranchId) -> u32;
+type HeldEnds<'a> = &'a dyn Fn(BranchId) -> u32;
 
 /// How a pack names the operations at which its lanes begin.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,6 +26,34 @@ pub(super) enum Naming {
     Full,
     /// By short names, but for logs that are known to be forked.
     Short,
+}
+
+/// All of a pack but its signatures.
+pub(crate) struct Body {
+    pub operations: u32,
+    pub(super) work: u64,
+    pub(super) lanes: Vec<LaneStart>,
+    pub(super) typed: String,
+    pub(super) records: Vec<u8>,
+}
+
+impl Body {
+    pub fn in_rows(&self, witnesses: &[Witness], short_witnesses: &[ShortWitness]) -> Vec<u8> {
+        let header = Header {
+            is_in_columns: false,
+            operations: self.operations as usize,
+            work: self.work,
+            short_witnesses: short_witnesses.len(),
+            witnesses: witnesses.len(),
+        };
+        let mut out = header.encode();
+        witnesses.iter().for_each(|witness| witness.encode(&mut out));
+        short_witnesses.iter().for_each(|witness| witness.encode(&mut out));
+        out.put_list(&self.lanes, LaneStart::encode);
+        out.put_bytes(self.typed.as_bytes());
+        out.put(&self.records);
+        out
+    }
 }
 
 impl Graph {
@@ -38,115 +68,176 @@ impl Graph {
 
     pub(crate) fn encode_block(&self, ops: Range<Op>, witnesses: &[Witness]) -> Block {
         let pieces = Vec::from_iter(self.pieces(ops.clone()));
-        let held = self.linked_ends(&pieces, |op| op < ops.start);
-        Block { pack: self.encode_pack(&pieces, witnesses, &[], &held, Naming::Full) }
-    }
-
-    /// How far along each branch `pieces` link to what `is_earlier` than they are.
-    ///
-    /// A pack whose lanes begin there, and not where those branches have come to, can be read whenever
-    /// its own past is held, although later work on them has been lost, declined or set aside.
-    pub(super) fn linked_ends(
-        &self,
-        pieces: &[Piece],
-        is_earlier: impl Fn(Op) -> bool,
-    ) -> impl Fn(BranchId) -> u32 {
-        let mut needed = BTreeMap::<BranchId, u32>::new();
-        let mut need = |op| {
-            if is_earlier(op) {
-                let (branch, seq) = self.position(op);
-                let end = needed.entry(branch).or_default();
-                *end = (seq + 1).max(*end);
-            }
-        };
-        for few in pieces.chunks(FETCH_LINKS) {
-            self.fetch_origins(few.iter().filter_map(linked_char));
-            few.iter().for_each(|piece| piece.for_each_link(&mut need));
+        let held = |branch| self.branch(branch).end_before(ops.start);
+        Block {
+            pack: Writer::of(self, &pieces, &held, Naming::Full).body().in_rows(witnesses, &[]),
         }
-        move |id| needed.get(&id).copied().unwrap_or_else(|| self.branch(id).seqs.start)
-    }
-
-    pub(super) fn encode_pack(
-        &self,
-        pieces: &[Piece],
-        witnesses: &[Witness],
-        short_witnesses: &[ShortWitness],
-        held: HeldEnds,
-        naming: Naming,
-    ) -> Vec<u8> {
-        let mut writer = Writer::new(self, held, naming);
-        let mut records = Vec::new();
-        for few in pieces.chunks(FETCH_LINKS) {
-            self.fetch_origins(few.iter().filter_map(linked_char));
-            for piece in few {
-                writer.piece(piece, &mut records);
-            }
-        }
-        let branches = BTreeSet::from_iter(pieces.iter().map(Piece::branch)).len() as u64;
-        let work = branches * work::BRANCH + pieces.iter().map(Piece::work).sum::<u64>();
-
-        let mut out = Vec::new();
-        if short_witnesses.is_empty() {
-            out.put_byte(VERSION);
-        } else {
-            out.put_byte(VERSION_WITH_SHORT_WITNESSES);
-            out.put_count(short_witnesses.len());
-        }
-        out.put_count(work as usize);
-        out.put_number(pieces.iter().map(Piece::count).sum());
-        out.put_list(witnesses, Witness::encode);
-        short_witnesses.iter().for_each(|witness| witness.encode(&mut out));
-        out.put_list(&writer.lanes, |lane, out| lane.start.encode(out));
-        out.put_bytes(writer.typed.as_bytes());
-        out.put(&records);
-        out
     }
 }
 
-/// The character that keystrokes hang from, or one that they erase.
+/// The character that keystrokes or a mark hang from, or one that keystrokes erase.
 fn linked_char(piece: &Piece) -> Option<Char> {
     match piece.effect() {
         Effect::Typed { anchor, .. } => Some(anchor.char),
         Effect::Erased { chars, .. } => Some(chars.start),
+        Effect::Edit(Edit::Mark { at, .. }) => Some(*at),
         _ => None,
     }
 }
 
-fn start_at(graph: &Graph, op: Op, naming: Naming) -> LaneStart {
-    let short = if naming == Naming::Short { graph.short_name(op) } else { None };
-    short.map_or_else(|| LaneStart::At(graph.name(op)), LaneStart::AtShort)
+/// What a skeleton leaves out.
+#[derive(Clone, Copy)]
+enum Token {
+    /// The lane of a record.
+    Lane(u32),
+    /// That lane has moved on by so many operations. Rows need not say so.
+    Advance {
+        lane: u32,
+        count: u32,
+    },
+    Salt(Salt),
+    /// A link to an operation, counted back from the lane's end with its slack.
+    Op {
+        lane: u32,
+        back: u32,
+    },
+    /// The same for a character.
+    Char {
+        lane: u32,
+        back: u32,
+        offset: Option<u32>,
+    },
 }
 
 struct Lane {
-    start: LaneStart,
-    /// The end of the seqs that it has come to.
+    branch: BranchId,
+    /// The end of the seqs that are held before the pack.
+    held: u32,
+    /// The end of those that it has come to.
     end: u32,
+    /// How many of the last that are held the pack does not link.
+    slack: u32,
 }
 
-struct Writer<'a> {
+pub(super) struct Writer<'a> {
     graph: &'a Graph,
     held: HeldEnds<'a>,
     naming: Naming,
+    /// In order of first use.
     lanes: Vec<Lane>,
     lane_of_branch: BTreeMap<BranchId, usize>,
     /// A lane for each linked operation that no lane along a branch reaches.
     lane_of_op: BTreeMap<Op, usize>,
+    /// The lanes and seqs of linked operations.
+    places: Memo<(u32, u32)>,
+    skeleton: Vec<u8>,
+    /// Each with its place in the skeleton.
+    tokens: Vec<(usize, Token)>,
     typed: String,
+    operations: u32,
+    work: u64,
 }
 
+/// Beginning and ending.
 impl<'a> Writer<'a> {
-    fn new(graph: &'a Graph, held: HeldEnds<'a>, naming: Naming) -> Self {
-        Self {
+    pub fn of(graph: &'a Graph, pieces: &[Piece], held: HeldEnds<'a>, naming: Naming) -> Self {
+        let mut writer = Self {
             graph,
             held,
             naming,
             lanes: Vec::new(),
             lane_of_branch: BTreeMap::new(),
             lane_of_op: BTreeMap::new(),
+            places: Memo::with_room((2 * pieces.len()).min(REMEMBERED_PLACES)),
+            skeleton: Vec::new(),
+            tokens: Vec::with_capacity(8 * pieces.len()),
             typed: String::new(),
+            operations: 0,
+            work: 0,
+        };
+        let mut skeleton = Vec::new();
+        for few in pieces.chunks(FETCH_LINKS) {
+            graph.fetch_origins(few.iter().filter_map(linked_char));
+            for piece in few {
+                writer.piece(piece, &mut skeleton);
+                writer.operations += piece.count();
+                writer.work += piece.work();
+            }
         }
+        let mut branches = Vec::from_iter(pieces.iter().map(Piece::branch));
+        branches.sort_unstable();
+        branches.dedup();
+        Self { skeleton, work: writer.work + branches.len() as u64 * work::BRANCH, ..writer }
     }
 
+    /// The records in rows.
+    pub fn body(self) -> Body {
+        let (mut records, mut done) =
+            (Vec::with_capacity(self.skeleton.len() + 4 * self.tokens.len()), 0);
+        for &(at, token) in &self.tokens {
+            records.put(&self.skeleton[std::mem::replace(&mut done, at)..at]);
+            match token {
+                Token::Lane(lane) => records.put_number(lane),
+                Token::Advance { .. } => {}
+                Token::Salt(salt) => records.put(&salt),
+                Token::Op { lane, back } | Token::Char { lane, back, .. } => {
+                    records.put_number(lane);
+                    records.put_number(back - self.lanes[lane as usize].slack);
+                }
+            }
+            if let Token::Char { offset: Some(offset), .. } = token {
+                records.put_number(offset);
+            }
+        }
+        records.put(&self.skeleton[done..]);
+        let lanes = self.starts();
+        Body { operations: self.operations, work: self.work, lanes, typed: self.typed, records }
+    }
+
+    /// The pack in columns. Each short witness comes with its operation.
+    pub fn in_columns(mut self, witnesses: &[Witness], short: &[(Op, ShortWitness)]) -> Vec<u8> {
+        let signed = Vec::from_iter(short.iter().map(|&(op, _)| self.place(op)));
+        let starts = self.starts();
+        let mut encoder = Encoder::new(witnesses, &starts);
+        let tight = |lane: u32, back: u32| back - self.lanes[lane as usize].slack;
+        for &(_, token) in &self.tokens {
+            match token {
+                Token::Lane(lane) => encoder.author(lane),
+                Token::Advance { lane, count } => encoder.advance(lane, count),
+                Token::Salt(salt) => encoder.salt(&salt),
+                Token::Op { lane, back } => encoder.op(lane, tight(lane, back)),
+                Token::Char { lane, back, offset } => encoder.char(lane, tight(lane, back), offset),
+            }
+        }
+        for ((_, witness), (lane, back)) in short.iter().zip(signed) {
+            encoder.short_witness(lane, tight(lane, back), witness);
+        }
+        let header = Header {
+            is_in_columns: true,
+            operations: self.operations as usize,
+            work: self.work,
+            short_witnesses: short.len(),
+            witnesses: witnesses.len(),
+        };
+        encoder.finish(&header, self.skeleton, self.typed)
+    }
+
+    fn starts(&self) -> Vec<LaneStart> {
+        let graph = self.graph;
+        let start = |lane: &Lane| {
+            let Some(seq) = (lane.held - lane.slack).checked_sub(1) else {
+                return LaneStart::Empty(graph.branch(lane.branch).author);
+            };
+            let op = graph.op_on_path(lane.branch, seq);
+            let short = if self.naming == Naming::Short { graph.short_name(op) } else { None };
+            short.map_or_else(|| LaneStart::At(graph.name(op)), LaneStart::AtShort)
+        };
+        self.lanes.iter().map(start).collect()
+    }
+}
+
+/// Records.
+impl Writer<'_> {
     fn piece(&mut self, piece: &Piece, out: &mut Vec<u8>) {
         match piece.effect() {
             Effect::Permission { entry, kept_edits } => {
@@ -160,7 +251,7 @@ impl<'a> Writer<'a> {
                 anchor.encode(self, out);
                 out.put_number(piece.count());
                 self.typed.extend(self.graph.chars(chars));
-                self.lanes[lane].end += piece.count();
+                self.advance(lane, piece.count());
             }
             Effect::Erased { .. } => self.erasing(*piece, out),
             Effect::Pasted { .. } | Effect::NewDocument { .. } | Effect::Edit(_) => {
@@ -168,7 +259,7 @@ impl<'a> Writer<'a> {
                 if let Some(edit) = piece.edit() {
                     edit.encode(self, out);
                 }
-                self.lanes[lane].end += 1;
+                self.advance(lane, 1);
             }
         }
     }
@@ -189,11 +280,14 @@ impl<'a> Writer<'a> {
             let count = if self.is_along_lane(newest) { count } else { 1 };
             let lane = self.header(tag::ERASING, &piece, out);
             self.char(first, out);
+            if count > 1 {
+                self.place(newest);
+            }
             out.put_number(count);
             if count > 1 {
                 out.put_byte(backward.into());
             }
-            self.lanes[lane].end += count;
+            self.advance(lane, count);
             rest = piece.within(&(piece.seqs().start + count..u32::MAX));
         }
     }
@@ -206,10 +300,11 @@ impl<'a> Writer<'a> {
                 | flag(!claims.is_empty(), tag::HAS_CLAIMS),
         );
         let lane = self.lane_along(piece.branch());
-        out.put_count(lane);
+        self.lanes[lane].slack = 0;
+        self.tokens.push((out.len(), Token::Lane(lane as u32)));
         if !after.ops.is_empty() {
             self.ops(after.ops, out);
-            out.put(&after.salt);
+            self.tokens.push((out.len(), Token::Salt(after.salt)));
         }
         if !claims.is_empty() {
             self.ops(claims, out);
@@ -221,14 +316,17 @@ impl<'a> Writer<'a> {
         out.put_list(ops, |&op, out| self.op(op, out));
     }
 
-    fn lane_along(&mut self, id: BranchId) -> usize {
-        *self.lane_of_branch.entry(id).or_insert_with(|| {
-            let end = (self.held)(id);
-            let start = match end.checked_sub(1) {
-                Some(seq) => start_at(self.graph, self.graph.op_on_path(id, seq), self.naming),
-                None => LaneStart::Empty(self.graph.branch(id).author),
-            };
-            self.lanes.push(Lane { start, end });
+    /// Ends a record.
+    fn advance(&mut self, lane: usize, count: u32) {
+        self.lanes[lane].end += count;
+        let at = self.tokens.last().map_or(0, |&(at, _)| at);
+        self.tokens.push((at, Token::Advance { lane: lane as u32, count }));
+    }
+
+    fn lane_along(&mut self, branch: BranchId) -> usize {
+        *self.lane_of_branch.entry(branch).or_insert_with(|| {
+            let held = (self.held)(branch);
+            self.lanes.push(Lane { branch, held, end: held, slack: u32::MAX });
             self.lanes.len() - 1
         })
     }
@@ -242,11 +340,31 @@ impl<'a> Writer<'a> {
             && seq < lane.map_or_else(|| (self.held)(id), |&lane| self.lanes[lane].end)
     }
 
-    fn lane_at(&mut self, op: Op, seq: u32) -> usize {
-        *self.lane_of_op.entry(op).or_insert_with(|| {
-            self.lanes.push(Lane { start: start_at(self.graph, op, self.naming), end: seq + 1 });
-            self.lanes.len() - 1
-        })
+    /// Notes a link to `op`. Returns its lane, and how far back it is along that.
+    fn place(&mut self, op: Op) -> (u32, u32) {
+        let (index, seq) = self.places.get(op.0).unwrap_or_else(|| self.look_up(op));
+        let lane = &mut self.lanes[index as usize];
+        let back = lane.end - 1 - seq;
+        lane.slack = lane.slack.min(back);
+        (index, back)
+    }
+
+    fn look_up(&mut self, op: Op) -> (u32, u32) {
+        let (branch, seq) = self.graph.position(op);
+        let lane = match self.lane_of_branch.get(&branch) {
+            Some(&lane) if seq < self.lanes[lane].end => lane,
+            _ if self.is_along_lane(op) => self.lane_along(branch),
+            _ => {
+                let lane = *self.lane_of_op.entry(op).or_insert_with(|| {
+                    self.lanes.push(Lane { branch, held: seq + 1, end: seq + 1, slack: 0 });
+                    self.lanes.len() - 1
+                });
+                // The lane along its branch may yet reach it, so this is not remembered.
+                return (lane as u32, seq);
+            }
+        };
+        self.places.put(op.0, (lane as u32, seq));
+        (lane as u32, seq)
     }
 }
 
@@ -256,18 +374,14 @@ impl LinkWriter for Writer<'_> {
     }
 
     fn op(&mut self, op: Op, out: &mut Vec<u8>) {
-        let (branch, seq) = self.graph.position(op);
-        let lane =
-            if self.is_along_lane(op) { self.lane_along(branch) } else { self.lane_at(op, seq) };
-        out.put_count(lane);
-        out.put_number(self.lanes[lane].end - 1 - seq);
+        let (lane, back) = self.place(op);
+        self.tokens.push((out.len(), Token::Op { lane, back }));
     }
 
     fn char(&mut self, char: Char, out: &mut Vec<u8>) {
         let (op, chars) = self.graph.origin(char);
-        self.op(op, out);
-        if chars.len() > 1 {
-            out.put_number(char - chars.start);
-        }
+        let ((lane, back), offset) =
+            (self.place(op), (chars.len() > 1).then(|| char - chars.start));
+        self.tokens.push((out.len(), Token::Char { lane, back, offset }));
     }
 }

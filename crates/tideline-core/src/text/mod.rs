@@ -13,11 +13,11 @@ mod depth;
 mod order;
 mod visibility;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use depth::Depth;
 use imbl::OrdMap;
-use order::{FETCH_CHARS, Gap, Order};
+use order::{FETCH_CHARS, Gap, Order, Span};
 pub(crate) use visibility::Visibility;
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     bits::{Bits, stretches},
     codec::{Put, Reader},
     graph::{Effect, Graph},
+    shelved::{Shelf, Writer},
     storable::Storable,
 };
 
@@ -51,11 +52,20 @@ fn sibling_key(graph: &Graph, anchor: Anchor, child: Char) -> SiblingKey {
     (anchor.char, anchor.side, graph.begins_lines(child), graph.id(graph.origin(child).0))
 }
 
+fn children_at(siblings: &[(Char, Side, Char)], anchor: Anchor) -> &[(Char, Side, Char)] {
+    let place = (anchor.char, anchor.side);
+    let later = &siblings[siblings.partition_point(|&(char, side, _)| (char, side) < place)..];
+    &later[..later.partition_point(|&(char, side, _)| (char, side) == place)]
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Text {
     order: Order,
     /// The children at each anchor that has more than one, which only concurrency brings about.
     siblings: OrdMap<SiblingKey, Char>,
+    /// Those that a snapshot held, in the same order. An anchor's join the others when it gains one
+    /// more, since their ids may have to be read and hashed.
+    old_siblings: Arc<[(Char, Side, Char)]>,
     pub visibility: Visibility,
 }
 
@@ -96,6 +106,10 @@ impl Text {
         };
         let Some(child) = self.some_child(anchor, depth) else { return beside_parent };
         let key_of = |char| sibling_key(graph, anchor, char);
+        if self.last_indexed_child(anchor).is_none() {
+            let old = children_at(&self.old_siblings, anchor).iter();
+            self.siblings.extend(old.map(|&(.., child)| (key_of(child), child)));
+        }
         self.siblings.insert(key_of(child), child);
         let key = key_of(new);
         let inner_neighbour = match anchor.side {
@@ -216,33 +230,36 @@ impl Text {
 
 /// Snapshots.
 impl Text {
-    pub fn write_snapshot(&self, out: &mut Vec<u8>) {
+    /// Writes the order's leaves as pages, and adds the rest to `out`.
+    pub fn write_snapshot(&self, writer: &mut Writer, out: &mut Vec<u8>) {
         self.visibility.store(out);
-        self.order.write_snapshot(out);
-        out.put_list(&Vec::from_iter(&self.siblings), |&(&(parent, side, ..), &child), out| {
+        self.order.write_snapshot(writer, out);
+        let is_unindexed = |&(char, side, _): &(Char, Side, Char)| {
+            self.last_indexed_child(Anchor { char, side, is_line: false }).is_none()
+        };
+        let mut siblings = Vec::from_iter(self.old_siblings.iter().copied().filter(is_unindexed));
+        siblings.extend(self.siblings.iter().map(|(&(char, side, ..), &it)| (char, side, it)));
+        siblings.sort_by_key(|&(parent, side, _)| (parent, side));
+        out.put_list(&siblings, |&(parent, side, child), out| {
             out.put_number(parent);
             out.put_byte(side as u8);
             out.put_number(child);
         });
     }
 
-    /// Also returns the siblings, each after its anchor, for [`Text::index_siblings`].
-    pub fn read_snapshot(from: &mut Reader) -> Result<(Self, Vec<(Anchor, Char)>), Refusal> {
-        let visibility = Visibility::load(from)?;
-        let order = Order::read_snapshot(|chars| visibility.shown_among(chars), from)?;
-        let siblings = from.list(usize::MAX, "a snapshot", |from| {
-            let char = from.number()?;
-            let side = if from.flag()? { Side::After } else { Side::Before };
-            Ok::<_, Refusal>((Anchor { char, side, is_line: false }, from.number()?))
-        })?;
-        Ok((Self { order, siblings: OrdMap::new(), visibility }, siblings))
+    pub fn drop_pages(&mut self) {
+        self.order.drop_pages();
     }
 
-    /// Finishes reading a snapshot, once the graph has its ids.
-    pub fn index_siblings(&mut self, graph: &Graph, siblings: Vec<(Anchor, Char)>) {
-        for (anchor, child) in siblings {
-            self.siblings.insert(sibling_key(graph, anchor, child), child);
-        }
+    pub fn read_snapshot(leaves: Shelf<Span>, from: &mut Reader) -> Result<Self, Refusal> {
+        let visibility = Visibility::load(from)?;
+        let order = Order::read_snapshot(|chars| visibility.shown_among(chars), leaves, from)?;
+        let siblings = from.list(usize::MAX, "a snapshot", |from| {
+            let parent = from.number()?;
+            let side = if from.flag()? { Side::After } else { Side::Before };
+            Ok::<_, Refusal>((parent, side, from.number()?))
+        })?;
+        Ok(Self { order, siblings: OrdMap::new(), old_siblings: siblings.into(), visibility })
     }
 }
 
@@ -252,12 +269,30 @@ impl Text {
         self.order.shown()
     }
 
+    pub fn total(&self) -> u32 {
+        self.order.total()
+    }
+
     pub fn root_of(&self, char: Char) -> Char {
         let is_root = self.order.depth(char).right == 0;
         if is_root {
             char
         } else {
             self.order.previous_within(char, Side::After, 0).unwrap_or(char)
+        }
+    }
+
+    /// [`Text::root_of`] for a great many characters. It reads the order once for each leaf.
+    pub fn roots(&self) -> impl FnMut(Char) -> Char {
+        let mut by_leaf = Vec::new();
+        move |char| {
+            let leaf = self.order.leaf_of(char);
+            by_leaf.resize(by_leaf.len().max(leaf as usize + 1), None);
+            by_leaf[leaf as usize].unwrap_or_else(|| {
+                let root = self.root_of(char);
+                by_leaf[leaf as usize] = (!self.order.has_root(leaf)).then_some(root);
+                root
+            })
         }
     }
 
@@ -329,10 +364,16 @@ impl Text {
 
     /// The child at an anchor that comes last in reading order, if there is any.
     pub fn last_child(&self, anchor: Anchor) -> Option<Char> {
+        let old = || children_at(&self.old_siblings, anchor).last().map(|&(.., child)| child);
+        let last = self.last_indexed_child(anchor).or_else(old);
+        last.or_else(|| self.some_child(anchor, self.order.depth(anchor.char)))
+    }
+
+    fn last_indexed_child(&self, anchor: Anchor) -> Option<Char> {
         let last = self.siblings.get_prev(&(anchor.char, anchor.side, true, OpId([u8::MAX; 32])));
         let last =
             last.filter(|&(&(parent, side, ..), _)| (parent, side) == (anchor.char, anchor.side));
-        last.map(|it| *it.1).or_else(|| self.some_child(anchor, self.order.depth(anchor.char)))
+        last.map(|it| *it.1)
     }
 
     /// Where to hang text that is typed straight after a character.
@@ -359,6 +400,24 @@ impl Text {
             Side::Before => Some(anchor.char),
             Side::After => self.after_subtree(anchor.char).filter(|&it| self.root_of(it) != it),
         }
+    }
+
+    /// Whether two characters hang from two children on the same side of one character.
+    pub fn are_rivals(&self, mut chars: [Char; 2]) -> bool {
+        let address = |char| self.order.address(char);
+        chars.sort_by_key(|&char| address(char));
+        let ([first, last], is_between) = (chars, |&it: &Char| address(it) <= address(chars[1]));
+        // Otherwise one of the characters from the first to the last is above them all. That can only
+        // be the first of those with the fewest left edges.
+        let (mut top, mut limits) = (first, 0..self.order.depth(first).left);
+        while !limits.is_empty() {
+            let limit = limits.start.midpoint(limits.end);
+            match self.order.next_within(first, Side::Before, limit).filter(is_between) {
+                Some(char) => (top, limits.end) = (char, self.order.depth(char).left),
+                None => limits.start = limit + 1,
+            }
+        }
+        self.after_subtree(top).is_some_and(|end| address(end) <= address(last))
     }
 
     /// An anchor on one of two characters that puts text somewhere between them.

@@ -4,11 +4,11 @@
 
 use std::ops::Range;
 
-use imbl::{OrdMap, ordmap};
+use imbl::{OrdMap, OrdSet, ordmap};
 
 use super::counters::Counters;
 use crate::{
-    Char, Edit,
+    Char, Edit, Op,
     bits::{Bits, masks, stretches},
     graph::Effect,
     storable::store_fields,
@@ -24,11 +24,13 @@ pub(crate) struct Visibility {
     /// The middles of ranges, as counts on aligned blocks: `blocks[k][i]` is for the 2ᵏ words from
     /// word `i · 2ᵏ`. A range touches two blocks a level at most.
     blocks: Vec<OrdMap<u32, u32>>,
+    /// The acceptances of suggestions whose text is hidden as a second copy. Each counts as a deletion.
+    spare: OrdSet<Op>,
     /// Where [`Visibility::word`] may have changed since [`Visibility::take_touched`].
     touched: Vec<Range<u32>>,
 }
 
-store_fields!(Visibility { inserted, deleted, deleted_again, blocks; touched });
+store_fields!(Visibility { inserted, deleted, deleted_again, blocks, spare; touched });
 
 impl Visibility {
     /// Records that operations with this effect now count, or no longer do.
@@ -47,6 +49,14 @@ impl Visibility {
                 }
             }
             Effect::NewDocument { .. } | Effect::Edit(_) | Effect::Permission { .. } => {}
+        }
+    }
+
+    /// Records whether the characters that an acceptance inserted are a second copy.
+    pub fn set_spare(&mut self, op: Op, chars: impl Iterator<Item = Range<Char>>, is_spare: bool) {
+        let was_spare = if is_spare { self.spare.insert(op) } else { self.spare.remove(&op) };
+        if was_spare.is_some() != is_spare {
+            chars.for_each(|it| self.delete(&it, is_spare));
         }
     }
 

@@ -64,17 +64,22 @@ pub(super) fn note_new_key(
     update.execute(params![mailbox, rand::random::<Alarm>(), key, poster.0]).map(drop)
 }
 
-/// Has `recipient` heed only the members of `audience` from now on, and returns their alarm. An
-/// audience of zeros changes nothing, and with one that the hub does not know they heed everyone.
-pub(super) fn listen(
+/// How things stand for a recipient who names an audience.
+pub(super) struct Hearing {
+    /// Their alarm, once they [listen] to it.
+    pub alarm: Alarm,
+    /// Whether that takes no writing.
+    pub is_noted: bool,
+}
+
+pub(super) fn hearing(
     database: &Connection,
     id: MailboxId,
     recipient: Key,
     audience: [u8; 32],
-) -> Result<Alarm> {
-    let mut find = database.prepare_cached("SELECT row FROM mailboxes WHERE id = ?")?;
-    let Some(mailbox): Option<i64> = find.query_row([id.0], |row| row.get(0)).optional()? else {
-        return Ok(Alarm::default());
+) -> Result<Hearing> {
+    let Some(mailbox) = row_of(database, id)? else {
+        return Ok(Hearing { alarm: Alarm::default(), is_noted: true });
     };
     let listener: Option<(Alarm, [u8; 32])> = database
         .prepare_cached(
@@ -83,10 +88,38 @@ pub(super) fn listen(
         )?
         .query_row(params![recipient.0, mailbox], |row| row.try_into())
         .optional()?;
-    let alarm = match listener {
-        Some((alarm, heeded)) if [heeded, [0; 32]].contains(&audience) => return Ok(alarm),
-        _ => latest(database, mailbox, recipient)?,
-    };
+    if let Some((alarm, heeded)) = listener
+        && [heeded, [0; 32]].contains(&audience)
+    {
+        return Ok(Hearing { alarm, is_noted: true });
+    }
+    let can_listen = database
+        .prepare_cached(
+            "SELECT 1 FROM wraps WHERE recipient = ?
+             AND key = (SELECT max(row) FROM keys WHERE mailbox = ? AND audience = ?)",
+        )?
+        .exists(params![recipient.0, mailbox, audience])?;
+    Ok(Hearing {
+        alarm: latest(database, mailbox, recipient)?,
+        is_noted: listener.is_none() && !can_listen,
+    })
+}
+
+fn row_of(database: &Connection, id: MailboxId) -> Result<Option<i64>> {
+    let mut find = database.prepare_cached("SELECT row FROM mailboxes WHERE id = ?")?;
+    find.query_row([id.0], |row| row.get(0)).optional()
+}
+
+/// Has `recipient` heed only the members of `audience` from now on. An
+/// audience of zeros changes nothing, and with one that the hub does not know they heed everyone.
+pub(super) fn listen(
+    database: &Connection,
+    id: MailboxId,
+    recipient: Key,
+    audience: [u8; 32],
+) -> Result<()> {
+    let Hearing { alarm, is_noted } = hearing(database, id, recipient, audience)?;
+    let Some(mailbox) = row_of(database, id)?.filter(|_| !is_noted) else { return Ok(()) };
     database
         .prepare_cached("DELETE FROM listeners WHERE recipient = ? AND mailbox = ?")?
         .execute(params![recipient.0, mailbox])?;
@@ -96,8 +129,8 @@ pub(super) fn listen(
             "INSERT INTO listeners SELECT recipient, ?2, key, ?3 FROM wraps WHERE recipient = ?1
              AND key = (SELECT max(row) FROM keys WHERE mailbox = ?2 AND audience = ?4)",
         )?
-        .execute(params![recipient.0, mailbox, alarm, audience])?;
-    Ok(alarm)
+        .execute(params![recipient.0, mailbox, alarm, audience])
+        .map(drop)
 }
 
 /// The latest alarm that anyone has raised for `recipient` in the mailbox with this row.

@@ -7,17 +7,22 @@
 use rusqlite::{Connection, Result, params};
 use tideline_core::Key;
 
-use super::{last_lost, losses, shares, shelter::IS_LOOSE, slips};
+use super::{last_lost, losses, part::Part, shares, shelter::IS_LOOSE, slips};
 use crate::limits;
 
 /// How long a parcel lingers after its thirty days.
 const LINGERING_S: u32 = limits::SLIP_LIFETIME_S - limits::PARCEL_LIFETIME_S;
 
-/// Ends the life of at most `count` of the parcels that were posted before this time, and says how many.
-pub(super) fn remove_parcels(database: &Connection, before_s: u32, count: u32) -> Result<usize> {
+/// Ends the life of at most `count` of the parcels in these rows that were posted before this time, and says how many.
+pub(super) fn remove_parcels(
+    database: &Connection,
+    [first, last]: [i64; 2],
+    before_s: u32,
+    count: u32,
+) -> Result<usize> {
     let may_linger = format!("posted_at_s >= ?1 - {LINGERING_S}");
     let expired = format!(
-        "parcels.row IN (SELECT row FROM parcels WHERE posted_at_s < ?1
+        "parcels.row IN (SELECT row FROM parcels WHERE row BETWEEN {first} AND {last} AND posted_at_s < ?1
              AND NOT ({may_linger} AND row IN lingering) ORDER BY row LIMIT ?2)"
     );
     slips::note_loss(database, &expired, &[before_s.into(), count.into()])?;
@@ -53,13 +58,19 @@ pub(super) fn remove_parcels(database: &Connection, before_s: u32, count: u32) -
 /// Removes the notes and slips that have expired by this time, and the keys and posters that have nothing left.
 pub(super) fn remove_the_rest(
     database: &Connection,
+    part: Part,
     now_s: u32,
     capacity_bytes: u64,
 ) -> Result<()> {
     let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
-    database.execute("DELETE FROM slots WHERE posted_at_s < ?1", [before_s])?;
-    slips::expire(database, now_s.saturating_sub(limits::SLIP_LIFETIME_S))?;
-    database.execute(&format!("DELETE FROM keys WHERE {}", slips::IS_UNUSED), [])?;
-    losses::forget_emptied(database, capacity_bytes)?;
-    shares::recount(database)
+    if part.is_first() {
+        database.execute("DELETE FROM slots WHERE posted_at_s < ?1", [before_s])?;
+        slips::expire(database, now_s.saturating_sub(limits::SLIP_LIFETIME_S))?;
+    }
+    let unused = format!("DELETE FROM keys WHERE poster BETWEEN ? AND ? AND {}", slips::IS_UNUSED);
+    database.execute(&unused, part.keys())?;
+    if part.is_last() {
+        losses::forget_emptied(database, capacity_bytes)?;
+    }
+    shares::recount(database, part)
 }

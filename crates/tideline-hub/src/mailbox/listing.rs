@@ -6,31 +6,39 @@ use rusqlite::{Connection, OptionalExtension, Result, Row, params};
 use tideline_core::Key;
 use tideline_mailbox::{
     limits::{
-        ALARMED_BODIES_BYTES, INLINE_BODIES_BYTES, PAGE_BYTES, PAGE_PARCELS, PAGE_SLIPS,
-        SKIPPED_POSTERS, SMALL_BODY_BYTES,
+        ALARMED_BODIES_BYTES, BACKLOG_BYTES, BACKLOG_PARCELS, INLINE_BODIES_BYTES, PAGE_BYTES,
+        PAGE_PARCELS, PAGE_PEOPLE, PAGE_SLIPS, SKIPPED_POSTERS, SMALL_BODY_BYTES, WORD_PAGE_BYTES,
     },
     wire::{
-        Audience, Collect, Cursor, Listed, ListedKey, MailboxId, Page, Parcel, PosterHint, Reply,
-        Serial, poster_hint,
+        Alarm, Audience, Collect, Cursor, Listed, ListedKey, MailboxId, Page, Parcel, PosterHint,
+        Reply, Serial, Spelling, poster_hint,
     },
 };
 
-use super::{last_lost, losses, shelter, slips};
+use super::{last_lost, losses, posting, shelter, slips};
 use crate::limits;
 
-/// The next page for `caller`, who has this much room to post.
+/// The next page for `caller`, who has this alarm.
 pub(super) fn page(
     database: &Connection,
     id: MailboxId,
     caller: Key,
     collect: &Collect,
-    room_bytes: u32,
+    alarm: Alarm,
+    now_s: u32,
 ) -> Result<Page> {
+    let room_bytes = posting::room_bytes(database, id, caller, now_s)?;
     let find = "SELECT row, last_serial, lost_through FROM mailboxes WHERE id = ?";
     let found =
         database.prepare_cached(find)?.query_row([id.0], |row| row.try_into()).optional()?;
     let Some((mailbox, last_serial, lost_through)): Option<(i64, Serial, Serial)> = found else {
-        return Ok(Page { is_restart: !is_known(collect, &[], 0), room_bytes, ..Page::default() });
+        return Ok(Page {
+            is_restart: !is_known(collect, &[], 0),
+            room_bytes,
+            alarm,
+            now_s,
+            ..Page::default()
+        });
     };
     let timelines = timelines(database, mailbox)?;
     let is_restart = !is_known(collect, &timelines, last_serial);
@@ -51,16 +59,24 @@ pub(super) fn page(
         lost_through,
         exposed: shelter::exposed(database, id, caller)?,
         room_bytes,
+        alarm,
+        now_s,
         ..Page::default()
     };
-
-    let mut listing =
-        Listing { database, caller, page, keys: BTreeMap::new(), body_sizes: Vec::new(), bytes: 0 };
-    if has_lost {
-        listing.add_slips(mailbox, collect)?;
+    if collect.is_all_or_none && (has_lost_any || !is_short(database, mailbox, caller, serial)?) {
+        return Ok(Page { has_more: true, ..page });
     }
-    listing.add_parcels(mailbox, collect)?;
-    listing.add_bodies(id)?;
+
+    let (keys, bodies, base, people, bytes) = Default::default();
+    let mut listing =
+        Listing { database, mailbox, caller, page, keys, bodies, base, people, bytes };
+    if has_lost && !collect.is_urgent_only {
+        listing.add_slips(collect)?;
+    }
+    if !(collect.is_urgent_only && collect.known_alarm == Some(alarm)) {
+        listing.add_parcels(collect)?;
+    }
+    listing.add_bodies(id, collect, alarm)?;
     let mut page = listing.page;
     // It passes the parcels that are for others too, or their expiry would look like a loss of the caller's.
     if !page.has_more {
@@ -69,17 +85,37 @@ pub(super) fn page(
     Ok(page)
 }
 
-/// Leaves the longer bodies of a page to be fetched. Word of a removal is short, and so seldom among them.
-pub(super) fn keep_shortest_bodies(page: &mut Page) {
-    let mut bodies = Vec::from_iter(page.parcels.iter_mut().map(|it| &mut it.parcel.body));
-    bodies.sort_by_key(|body| body.len());
-    let mut bytes = 0;
-    for body in bodies {
-        bytes += body.len();
-        if bytes > ALARMED_BODIES_BYTES {
-            body.clear();
+/// Whether what is addressed to `caller` after a serial is little enough for a page that has [all or none](Collect::is_all_or_none).
+fn is_short(database: &Connection, mailbox: i64, caller: Key, after: Serial) -> Result<bool> {
+    let mut sum = database.prepare_cached(
+        "SELECT count(*) <= ?4 AND total(bytes) <= ?5 FROM (
+             SELECT length(label) + iif(parcels.row IN (SELECT parcel FROM urgent), 0, length(body)) AS bytes
+             FROM parcels CROSS JOIN wraps ON wraps.key = parcels.key
+             WHERE mailbox = ?1 AND serial > ?2 AND recipient = ?3 LIMIT ?4 + 1)",
+    )?;
+    let most = [BACKLOG_PARCELS, BACKLOG_BYTES].map(|it| it as i64);
+    sum.query_row(params![mailbox, after, caller.0, most[0], most[1]], |row| row.get(0))
+}
+
+/// Whether a post of these `parcels` is to [yield](Collect::yields).
+pub(super) fn is_forestalled(
+    database: &Connection,
+    id: MailboxId,
+    collect: &Collect,
+    parcels: &[Parcel],
+) -> Result<bool> {
+    let mut later = database.prepare_cached(
+        "SELECT poster, length(body) FROM mailboxes CROSS JOIN parcels ON parcels.mailbox = mailboxes.row
+         CROSS JOIN keys ON keys.row = parcels.key WHERE mailboxes.id = ? AND serial > ? LIMIT ?",
+    )?;
+    let (mut rows, mut bytes) =
+        (later.query(params![id.0, collect.cursor.serial, PAGE_PARCELS as i64])?, 0);
+    while let Some(row) = rows.next()? {
+        if collect.posters.binary_search(&poster_hint(Key(row.get(0)?))).is_ok() {
+            bytes += row.get::<_, u32>(1)? as usize;
         }
     }
+    Ok(2 * bytes > parcels.iter().map(|it| it.body.len()).sum())
 }
 
 /// Whether the hub still has the history of a mailbox as far as the caller has read it.
@@ -113,16 +149,20 @@ fn is_known(collect: &Collect, timelines: &[([u8; 8], Serial)], last_serial: Ser
     })
 }
 
-/// The bodies of the first few of `serials`.
+/// The bodies of the first few of `serials`, which must be addressed to the caller unless she knows their `hashes`.
 pub(super) fn bodies(
     database: &Connection,
     mailbox: MailboxId,
     caller: Key,
     serials: &[Serial],
+    hashes: &[[u8; 32]],
 ) -> Result<Reply> {
     let (mut bodies, mut bytes) = (Vec::new(), 0);
-    for &serial in serials {
-        let body = body(database, mailbox, caller, serial)?;
+    for (nth, &serial) in serials.iter().enumerate() {
+        let body = match hashes.get(nth) {
+            Some(hash) => body_with_hash(database, mailbox, serial, hash)?,
+            None => body(database, mailbox, caller, serial)?,
+        };
         bytes += body.len();
         bodies.push(body);
         if bytes >= PAGE_BYTES {
@@ -141,21 +181,48 @@ fn body(database: &Connection, mailbox: MailboxId, caller: Key, serial: Serial) 
     found.optional().map(Option::unwrap_or_default)
 }
 
+fn body_with_hash(
+    database: &Connection,
+    mailbox: MailboxId,
+    serial: Serial,
+    hash: &[u8; 32],
+) -> Result<Vec<u8>> {
+    let mut find = database.prepare_cached(
+        "SELECT body FROM mailboxes JOIN parcels ON parcels.mailbox = mailboxes.row
+         WHERE id = ? AND serial = ? AND body_hash = ?",
+    )?;
+    let found = find.query_row(params![mailbox.0, serial, hash], |row| row.get(0));
+    found.optional().map(Option::unwrap_or_default)
+}
+
 /// A page that is being filled.
 struct Listing<'a> {
     database: &'a Connection,
+    mailbox: i64,
     caller: Key,
     page: Page,
     /// The place in the page of each key's row.
     keys: BTreeMap<i64, u32>,
-    /// For each parcel in the page, the size of its body, or 0 if the caller posted it.
-    body_sizes: Vec<usize>,
+    /// One for each parcel in the page.
+    bodies: Vec<BodySize>,
+    /// The audience from which the next is spelled, once one has been.
+    base: Option<Audience>,
+    /// How many are in the page's audiences.
+    people: usize,
     bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+struct BodySize {
+    /// It is 0 if the caller posted it.
+    bytes: usize,
+    is_urgent: bool,
 }
 
 impl Listing<'_> {
     /// Adds the slips of the members whose parcels the caller has missed, and says if they do not speak for all.
-    fn add_slips(&mut self, mailbox: i64, collect: &Collect) -> Result<()> {
+    fn add_slips(&mut self, collect: &Collect) -> Result<()> {
+        let mailbox = self.mailbox;
         let (posters, after) = (BTreeSet::from_iter(&collect.posters), self.page.cursor.serial);
         self.page.has_unnamed = after < slips::unnamed_through(self.database, mailbox)?;
         let mut missed = self.database.prepare_cached(
@@ -170,6 +237,7 @@ impl Listing<'_> {
             let (poster, is_addressed) = (Key(row.get(1)?), row.get(9)?);
             let hint = poster_hint(poster);
             if self.bytes >= PAGE_BYTES
+                || self.people >= PAGE_PEOPLE / 2
                 || self.page.slips.len() >= PAGE_SLIPS
                 || seen >= limits::SCANNED_PARCELS
             {
@@ -205,18 +273,25 @@ impl Listing<'_> {
         }
     }
 
-    fn add_parcels(&mut self, mailbox: i64, collect: &Collect) -> Result<()> {
+    fn add_parcels(&mut self, collect: &Collect) -> Result<()> {
         let posters = BTreeSet::from_iter(&collect.posters);
-        let mut addressed = self.database.prepare_cached(
-            "SELECT serial, poster, keys.row, id, audience, wrap, label, body_hash, signature, length(body)
-             FROM parcels CROSS JOIN wraps ON wraps.key = parcels.key CROSS JOIN keys ON keys.row = parcels.key
+        let (only, most_bytes) = match collect.is_urgent_only {
+            true => ("CROSS JOIN urgent ON urgent.parcel = parcels.row", WORD_PAGE_BYTES),
+            false => ("", PAGE_BYTES),
+        };
+        let mut addressed = self.database.prepare_cached(&format!(
+            "SELECT serial, keys.poster, keys.row, id, audience, wrap, label, body_hash, signature, length(body),
+                 parcels.row IN (SELECT parcel FROM urgent)
+             FROM parcels {only} CROSS JOIN wraps ON wraps.key = parcels.key CROSS JOIN keys ON keys.row = parcels.key
              WHERE parcels.mailbox = ? AND serial > ? AND recipient = ? ORDER BY serial",
-        )?;
-        let mut rows = addressed.query(params![mailbox, self.page.cursor.serial, self.caller.0])?;
+        ))?;
+        let mut rows =
+            addressed.query(params![self.mailbox, self.page.cursor.serial, self.caller.0])?;
         for seen in 0.. {
             let Some(row) = rows.next()? else { break };
-            self.page.has_more = self.bytes >= PAGE_BYTES
-                || self.page.parcels.len() >= PAGE_PARCELS
+            self.page.has_more = self.bytes >= most_bytes
+                || self.people >= PAGE_PEOPLE
+                || self.page.parcels.len() >= if collect.is_peek { 1 } else { PAGE_PARCELS }
                 || seen >= limits::SCANNED_PARCELS;
             if self.page.has_more {
                 break;
@@ -236,7 +311,7 @@ impl Listing<'_> {
     fn add_parcel(&mut self, row: &Row, poster: Key, collect: &Collect) -> Result<()> {
         let body_size = if poster == self.caller { 0 } else { row.get::<_, u32>(9)? as usize };
         self.bytes += if body_size <= SMALL_BODY_BYTES { body_size } else { 0 };
-        self.body_sizes.push(body_size);
+        self.bodies.push(BodySize { bytes: body_size, is_urgent: row.get(10)? });
         let listed = self.listed(row, collect)?;
         self.page.parcels.push(listed);
         Ok(())
@@ -252,7 +327,7 @@ impl Listing<'_> {
             if audience != collect.known_audience
                 && self.page.keys.iter().all(|it| it.audience != audience)
             {
-                self.add_audience(key_row)?;
+                self.add_audience(key_row, collect)?;
             }
             self.page.keys.push(ListedKey { id: key, poster, audience, wrap: row.get(5)? });
         }
@@ -267,23 +342,54 @@ impl Listing<'_> {
         Ok(Listed { serial, key_index, parcel })
     }
 
-    fn add_audience(&mut self, key_row: i64) -> Result<()> {
-        let mut recipients =
-            self.database.prepare_cached("SELECT recipient FROM wraps WHERE key = ?")?;
-        let keys = recipients
-            .query_map([key_row], |row| row.get(0).map(Key))?
-            .collect::<Result<Vec<_>>>()?;
-        self.bytes += size_of_val(keys.as_slice());
-        self.page.audiences.push(Audience::new(keys));
+    /// Spells a key's audience from the last such that the caller has, which at first is the one that she has named.
+    fn add_audience(&mut self, key_row: i64, collect: &Collect) -> Result<()> {
+        if self.page.audiences.is_empty() {
+            let mut find = self.database.prepare_cached(
+                "SELECT key FROM wraps WHERE recipient = ?
+                 AND key = (SELECT max(row) FROM keys WHERE mailbox = ? AND audience = ?)",
+            )?;
+            let names = params![self.caller.0, self.mailbox, collect.known_audience];
+            let known = find.query_row(names, |row| row.get(0)).optional()?;
+            self.base = known.map(|row| self.audience(row)).transpose()?;
+        }
+        let audience = self.audience(key_row)?;
+        let spelling = Spelling::of(&audience, self.base.as_ref());
+        self.bytes += spelling.size_bytes();
+        self.people += audience.keys().len();
+        self.page.audiences.push(spelling);
+        // One for a former member has two people, and is like no other.
+        if self.base.as_ref().is_none_or(|it| it.keys().len() < 2 * audience.keys().len()) {
+            self.base = Some(audience);
+        }
         Ok(())
     }
 
-    /// Adds the small bodies, and the large ones too if there is not much of those.
-    fn add_bodies(&mut self, mailbox: MailboxId) -> Result<()> {
-        let large: usize = self.body_sizes.iter().filter(|&&size| size > SMALL_BODY_BYTES).sum();
-        let most = if large <= INLINE_BODIES_BYTES { usize::MAX } else { SMALL_BODY_BYTES };
-        for (listed, size) in self.page.parcels.iter_mut().zip(&self.body_sizes) {
-            if (1..=most).contains(size) {
+    fn audience(&self, key_row: i64) -> Result<Audience> {
+        let mut recipients =
+            self.database.prepare_cached("SELECT recipient FROM wraps WHERE key = ?")?;
+        let keys = recipients.query_map([key_row], |row| row.get(0).map(Key))?;
+        keys.collect::<Result<Vec<_>>>().map(Audience::new)
+    }
+
+    /// Adds the small bodies, and the large ones too if there is not much of those. Under an alarm that is news the
+    /// caller's peers are waiting, so only a few are added: those of urgent posts, and then the shortest.
+    fn add_bodies(&mut self, mailbox: MailboxId, collect: &Collect, alarm: Alarm) -> Result<()> {
+        let is_large = |it: &BodySize| it.bytes > SMALL_BODY_BYTES;
+        let large = self.bodies.iter().filter(|it| is_large(it) && !it.is_urgent);
+        let are_large_few = collect.is_all_or_none
+            || large.map(|it| it.bytes).sum::<usize>() <= INLINE_BODIES_BYTES;
+        let is_alarmed = collect.known_alarm.is_some_and(|known| known != alarm);
+        let mut room = if is_alarmed { ALARMED_BODIES_BYTES } else { usize::MAX };
+        let mut wanted = collect.body_bytes.map_or(usize::MAX, |it| it as usize);
+        let mut bodies = Vec::from_iter(self.bodies.iter().zip(&mut self.page.parcels));
+        bodies.retain(|(it, _)| it.bytes > 0 && (!is_large(it) || are_large_few && !it.is_urgent));
+        // The caller has asked for word of those.
+        bodies.retain(|(it, _)| !(collect.is_all_or_none && it.is_urgent));
+        bodies.sort_by_key(|(it, _)| (!it.is_urgent, it.bytes));
+        for (&BodySize { bytes, is_urgent }, listed) in bodies {
+            if bytes <= room && (is_urgent || bytes <= wanted) {
+                (room, wanted) = (room - bytes, wanted - if is_urgent { 0 } else { bytes });
                 listed.parcel.body = body(self.database, mailbox, self.caller, listed.serial)?;
             }
         }

@@ -3,12 +3,15 @@
 
 mod alarms;
 mod ballast;
+mod clerks;
 mod expiry;
 mod last_lost;
 mod line;
 mod listing;
 mod losses;
+mod part;
 mod posting;
+mod reader;
 mod service;
 mod shares;
 mod shelter;
@@ -18,6 +21,7 @@ mod soundness;
 mod store;
 mod turns;
 
+pub(crate) use clerks::{Clerks, unix_seconds};
 pub(crate) use service::Service;
 pub use shares::Caller;
 pub use store::{Store, StoreError};

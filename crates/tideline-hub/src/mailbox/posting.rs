@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
+use tideline_core::Key;
 use tideline_mailbox::{
     limits::QUOTA_BYTES,
     wire::{MailboxId, Parcel, Refusal, Serial, WrappedKey},
@@ -88,10 +89,9 @@ impl Post<'_> {
                 slips::replace(database, (mailbox, poster.key), key, slip, first..=serial, now_s)?;
             shares::charge(database, poster, bytes + key_bytes, now_s)?;
         }
-        self.database.execute(
-            "UPDATE mailboxes SET last_serial = ? WHERE row = ?",
-            params![serial, mailbox],
-        )?;
+        database
+            .prepare_cached("UPDATE mailboxes SET last_serial = ? WHERE row = ?")?
+            .execute(params![serial, mailbox])?;
         if let Some(claim) = claim {
             claim.record(database, &rows)?;
             alarms::raise(database, mailbox, poster.key, &used_keys)?;
@@ -118,12 +118,6 @@ impl Post<'_> {
         let key = self.store_key(mailbox, new)?;
         alarms::note_new_key(self.database, mailbox, self.poster.key, key)?;
         Ok(Some((key, shares::key_bytes(new.wraps.len()))))
-    }
-
-    /// How much more the poster could store today.
-    pub fn room_bytes(&self) -> Result<u32> {
-        let recent = self.bytes_since(self.now_s.saturating_sub(limits::PARCEL_TENURE_S))?;
-        Ok(QUOTA_BYTES.saturating_sub(recent).try_into().unwrap_or(u32::MAX))
     }
 
     /// How many recipients each of the keys of `parcels` has.
@@ -154,12 +148,16 @@ impl Post<'_> {
     /// The mailbox's row and last serial. It is made if need be, and so is this run's timeline.
     fn open_mailbox(&self, run: i64) -> Result<(i64, Serial)> {
         let (database, id) = (self.database, self.mailbox.0);
-        database.execute("INSERT OR IGNORE INTO mailboxes (id) VALUES (?)", [id])?;
+        database
+            .prepare_cached("INSERT OR IGNORE INTO mailboxes (id) VALUES (?)")?
+            .execute([id])?;
         let find = "SELECT row, last_serial FROM mailboxes WHERE id = ?";
         let (mailbox, serial): (i64, Serial) =
-            database.query_row(find, [id], |row| row.try_into())?;
+            database.prepare_cached(find)?.query_row([id], |row| row.try_into())?;
         let timeline = params![mailbox, rand::random::<[u8; 8]>(), run, serial];
-        database.execute("INSERT OR IGNORE INTO timelines VALUES (NULL, ?, ?, ?, ?)", timeline)?;
+        database
+            .prepare_cached("INSERT OR IGNORE INTO timelines VALUES (NULL, ?, ?, ?, ?)")?
+            .execute(timeline)?;
         Ok((mailbox, serial))
     }
 
@@ -187,20 +185,11 @@ impl Post<'_> {
         Ok(row)
     }
 
-    fn bytes_since(&self, since_s: u32) -> Result<u64> {
-        let mut sum = self.database.prepare_cached(
-            "SELECT coalesce(sum(bytes), 0) FROM mailboxes
-             JOIN keys ON keys.mailbox = mailboxes.row JOIN parcels ON parcels.key = keys.row
-             WHERE mailboxes.id = ? AND poster = ? AND posted_at_s >= ?",
-        )?;
-        sum.query_row(params![self.mailbox.0, self.poster.key.0, since_s], |row| row.get(0))
-            .map(i64::unsigned_abs)
-    }
-
     /// Removes the poster's oldest parcels until they are within their quota. A recent one is never
     /// removed, or a backlog that is larger than the quota would push out its own beginning. Nor is a sheltered one.
     fn keep_within_quota(&self, mailbox: i64) -> Result<Result<(), Refusal>> {
-        let mut excess = self.bytes_since(0)?.saturating_sub(QUOTA_BYTES);
+        let mut excess = bytes_since(self.database, self.mailbox, self.poster.key, 0)?
+            .saturating_sub(QUOTA_BYTES);
         if excess == 0 {
             return Ok(Ok(()));
         }
@@ -226,4 +215,30 @@ impl Post<'_> {
         }
         Ok(Err(Refusal::OverQuota))
     }
+}
+
+/// How much more someone could store in a mailbox today.
+pub(super) fn room_bytes(
+    database: &Connection,
+    mailbox: MailboxId,
+    poster: Key,
+    now_s: u32,
+) -> Result<u32> {
+    let recent =
+        bytes_since(database, mailbox, poster, now_s.saturating_sub(limits::PARCEL_TENURE_S))?;
+    Ok(QUOTA_BYTES.saturating_sub(recent).try_into().unwrap_or(u32::MAX))
+}
+
+fn bytes_since(
+    database: &Connection,
+    mailbox: MailboxId,
+    poster: Key,
+    since_s: u32,
+) -> Result<u64> {
+    let mut sum = database.prepare_cached(
+        "SELECT coalesce(sum(bytes), 0) FROM mailboxes
+         JOIN keys ON keys.mailbox = mailboxes.row JOIN parcels ON parcels.key = keys.row
+         WHERE mailboxes.id = ? AND poster = ? AND posted_at_s >= ?",
+    )?;
+    sum.query_row(params![mailbox.0, poster.0, since_s], |row| row.get(0)).map(i64::unsigned_abs)
 }

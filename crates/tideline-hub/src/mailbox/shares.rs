@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension, Result, params};
 use tideline_core::Key;
 use tideline_mailbox::wire::Parcel;
 
-use super::{losses, shelter::IS_LOOSE, slips};
+use super::{losses, part::Part, shelter::IS_LOOSE, slips};
 use crate::limits;
 
 /// Who makes a request.
@@ -32,7 +32,7 @@ impl From<Key> for Caller {
 
 impl Caller {
     /// Their IPv4 address, or the /48 that one IPv6 customer is given. All who are relayed share one.
-    pub(super) fn network(&self) -> Vec<u8> {
+    pub(crate) fn network(&self) -> Vec<u8> {
         match self.address.map(|address| address.ip().to_canonical()) {
             Some(IpAddr::V4(ip)) => ip.octets().into(),
             Some(IpAddr::V6(ip)) => ip.octets()[..6].into(),
@@ -82,16 +82,19 @@ pub(super) fn charge(
     add.execute(params![caller.key.0, caller.network(), now_s, bytes as i64]).map(drop)
 }
 
-/// Counts afresh what everyone holds, and forgets those who hold nothing.
-pub(super) fn recount(database: &Connection) -> Result<()> {
-    database.execute("INSERT OR IGNORE INTO posters SELECT poster, x'', 0, 0 FROM keys", [])?;
+/// Counts afresh what a part of the posters hold, and forgets those who hold nothing.
+pub(super) fn recount(database: &Connection, part: Part) -> Result<()> {
+    database.execute("INSERT OR IGNORE INTO posters SELECT poster, x'', 0, 0 FROM keys WHERE poster BETWEEN ? AND ?", part.keys())?;
     let (held, note_bytes) = (held_by_key(), limits::PARCEL_OVERHEAD_BYTES);
     let recount = format!(
         "UPDATE posters SET bytes = (SELECT coalesce(sum({held}), 0) FROM keys WHERE poster = posters.key)
-             + (SELECT count(*) * {note_bytes} FROM slots WHERE author = posters.key)"
+             + (SELECT count(*) * {note_bytes} FROM slots WHERE author = posters.key)
+         WHERE key BETWEEN ? AND ?"
     );
-    database.execute(&recount, [])?;
-    database.execute("DELETE FROM posters WHERE bytes = 0", []).map(drop)
+    database.execute(&recount, part.keys())?;
+    database
+        .execute("DELETE FROM posters WHERE key BETWEEN ? AND ? AND bytes = 0", part.keys())
+        .map(drop)
 }
 
 /// Removes parcels until the file is within its capacity, and says whether that could be done
@@ -116,11 +119,9 @@ pub(super) fn make_room(
 
 /// The size of the file, less what is free in it.
 pub(super) fn used_bytes(database: &Connection) -> Result<u64> {
-    let mut size = database.prepare_cached(
-        "SELECT (page_count - freelist_count) * page_size
-         FROM pragma_page_count, pragma_freelist_count, pragma_page_size",
-    )?;
-    size.query_row([], |row| row.get(0)).map(i64::unsigned_abs)
+    let read = |pragma| database.prepare_cached(pragma)?.query_row([], |row| row.get::<_, u32>(0));
+    let pages = read("PRAGMA page_count")?.saturating_sub(read("PRAGMA freelist_count")?);
+    Ok(u64::from(pages) * u64::from(read("PRAGMA page_size")?))
 }
 
 /// The poster from whom room is to be taken.

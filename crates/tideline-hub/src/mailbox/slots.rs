@@ -10,25 +10,27 @@ use tideline_mailbox::{
 use super::{Caller, shares};
 use crate::limits;
 
-/// Puts `note` in the place of the caller's last, unless it is empty, and lists the slot.
-pub(super) fn exchange(
+/// Puts `note` in the place of the caller's last.
+pub(super) fn leave(
     database: &Connection,
     slot: SlotId,
     caller: Caller,
     note: &[u8],
     now_s: u32,
-) -> rusqlite::Result<Reply> {
-    if !note.is_empty() {
-        // A note that is already here is not written again, so that polling costs no sync of the disk.
-        let written = database.execute(
-            "INSERT INTO slots VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
-             SET note = excluded.note, posted_at_s = excluded.posted_at_s WHERE note != excluded.note",
-            params![slot.0, caller.key.0, note, now_s],
-        )?;
-        if written > 0 {
-            shares::charge(database, caller, limits::PARCEL_OVERHEAD_BYTES, now_s)?;
-        }
+) -> rusqlite::Result<()> {
+    // A note that is already here is not written again, so that polling costs no sync of the disk.
+    let written = database.execute(
+        "INSERT INTO slots VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+         SET note = excluded.note, posted_at_s = excluded.posted_at_s WHERE note != excluded.note",
+        params![slot.0, caller.key.0, note, now_s],
+    )?;
+    if written > 0 {
+        shares::charge(database, caller, limits::PARCEL_OVERHEAD_BYTES, now_s)?;
     }
+    Ok(())
+}
+
+pub(super) fn list(database: &Connection, slot: SlotId) -> rusqlite::Result<Reply> {
     // The newest are listed, so that a crowd of old requests hides neither a new one nor the answer.
     let mut notes = database.prepare_cached(
         "SELECT note FROM slots WHERE slot = ?1 ORDER BY posted_at_s DESC LIMIT ?2",

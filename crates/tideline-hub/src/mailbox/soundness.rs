@@ -8,6 +8,8 @@ use rusqlite::{Connection, Error, Result, ffi};
 use tideline_core::Key;
 use tideline_mailbox::wire::Audience;
 
+use super::part::Part;
+
 /// The byte of SQLite's header that says which versions may write the file. It is 1 or 2.
 const WRITE_VERSION_AT: usize = 18;
 
@@ -27,14 +29,15 @@ pub(super) fn check_key(database: &Connection, key: i64) -> Result<()> {
     require(find.exists((key, Audience::new(recipients).id()))?)
 }
 
-/// Checks every key, and that the tables by which parcels are found agree with their indexes.
-pub(super) fn check_all(database: &Connection) -> Result<()> {
-    for table in ["mailboxes", "timelines", "keys"] {
+/// Checks a part of the keys, and with the last, that the tables by which parcels are found agree with their indexes.
+pub(super) fn check(database: &Connection, part: Part) -> Result<()> {
+    for table in ["mailboxes", "timelines", "keys"].into_iter().filter(|_| part.is_last()) {
         let check = format!("PRAGMA integrity_check({table})");
         require(database.query_row(&check, [], |row| row.get::<_, String>(0))? == "ok")?;
     }
-    let mut keys = database.prepare("SELECT row FROM keys")?;
-    keys.query_map([], |row| row.get(0))?.try_for_each(|key| check_key(database, key?))
+    let mut keys = database.prepare_cached("SELECT row FROM keys WHERE row BETWEEN ? AND ?")?;
+    let keys = keys.query_map(part.rows(database, "keys")?, |row| row.get(0))?;
+    keys.into_iter().try_for_each(|key| check_key(database, key?))
 }
 
 fn require(is_sound: bool) -> Result<()> {

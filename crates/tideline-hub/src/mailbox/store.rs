@@ -6,20 +6,26 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use rusqlite::{Connection, ErrorCode, Transaction};
+use rusqlite::{Connection, ErrorCode, Transaction, config::DbConfig};
 use tideline_core::Key;
 use tideline_mailbox::wire::{Alarms, Page, Refusal, Reply, Request};
 
 use super::{
-    Caller, alarms, ballast::Ballast, expiry, listing, posting::Post, shares, slots, soundness,
+    Caller, alarms, ballast::Ballast, expiry, listing, part::Part, posting::Post, reader::Reader,
+    shares, slots, soundness,
 };
 use crate::limits;
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON; PRAGMA foreign_keys = ON; PRAGMA cell_size_check = ON;
+    PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384;
     CREATE TABLE IF NOT EXISTS mailboxes (
         row INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE,
         last_serial INTEGER NOT NULL DEFAULT 0, lost_through INTEGER NOT NULL DEFAULT 0);
@@ -96,7 +102,15 @@ pub struct Store {
     /// Tells this opening of the file from every other, so that each begins new timelines.
     run: i64,
     capacity_bytes: u64,
+    /// The row of `parcels` at which the next part of an expiry begins.
+    next_to_expire: i64,
+    readers: Vec<Reader>,
+    /// What readers say of the room that is left.
+    is_crowded: Arc<AtomicBool>,
 }
+
+/// Who is to be told at once of a post, and what.
+type Pushes = Vec<(Key, Alarms)>;
 
 impl Store {
     /// Opens the file at `path`, or with no path keeps everything in memory. Beyond
@@ -108,7 +122,86 @@ impl Store {
             connected => connected?,
         };
         path.map(Ballast::beside).inspect(|it| it.fill_leaving(limits::DISK_LAST_RESERVE_BYTES));
-        Ok(Self { database, path: path.map(Path::to_owned), run: rand::random(), capacity_bytes })
+        let (path, (readers, is_crowded)) = (path.map(Path::to_owned), Default::default());
+        Ok(Self {
+            database,
+            path,
+            run: rand::random(),
+            capacity_bytes,
+            next_to_expire: 0,
+            readers,
+            is_crowded,
+        })
+    }
+
+    /// Another connection, for another thread.
+    pub(super) fn reader(&mut self) -> Reader {
+        let reader = Reader::new(self.is_crowded.clone());
+        reader.attach(self.shared_path());
+        self.readers.push(reader.clone());
+        self.look_at_room();
+        reader
+    }
+
+    /// The file, unless other connections cannot read it.
+    fn shared_path(&self) -> Option<&Path> {
+        let is = |pragma, value: &str| {
+            let found = self.database.pragma_query_value(None, pragma, |it| it.get::<_, String>(0));
+            found.is_ok_and(|it| it == value)
+        };
+        self.path.as_deref().filter(|_| is("journal_mode", "wal") && is("locking_mode", "normal"))
+    }
+
+    /// Answers each of some requests, with one sync of the disk for all. If the disk is low or anything
+    /// fails, it answers them one by one.
+    pub(super) fn answer_together<T>(
+        &mut self,
+        mut group: impl Iterator<Item = T>,
+        asked: impl Fn(&T) -> (Caller, &Request),
+        now_s: u32,
+    ) -> Vec<(Reply, Pushes)> {
+        let (run, capacity_bytes, mut taken) = (self.run, self.capacity_bytes, Vec::new());
+        let is_crowded = self.is_crowded.load(Relaxed);
+        let mut together = |database: &mut Connection| {
+            let (mut transaction, mut answers, mut bytes) =
+                (database.transaction()?, Vec::new(), 0);
+            while bytes < limits::GROUP_BYTES
+                && let Some(next) = group.next()
+            {
+                taken.push(next);
+                let (caller, request) = asked(&taken[answers.len()]);
+                bytes += post_bytes(request);
+                let step = transaction.savepoint()?;
+                let mut reply = match exchange(&step, caller, request, run, capacity_bytes, now_s)?
+                {
+                    Ok(reply) => step.commit().map(|()| reply)?,
+                    Err(refusal) => step.finish().map(|()| Reply::Refused(refusal))?,
+                };
+                if let (Request::Exchange { mailbox, collect, .. }, Reply::Page(page)) =
+                    (request, &mut reply)
+                {
+                    alarms::listen(&transaction, *mailbox, caller.key, collect.known_audience)?;
+                    page.is_crowded = is_crowded;
+                }
+                let pushes = pushes(&transaction, request, &reply);
+                answers.push((reply, pushes));
+            }
+            transaction.commit().map(|()| answers)
+        };
+        if !self.is_disk_low()
+            && let Ok(answers) = together(&mut self.database)
+        {
+            return answers;
+        }
+        if taken.is_empty() {
+            taken.extend(group.next());
+        }
+        let singly = |(caller, request)| {
+            let reply = self.answer(caller, request, now_s);
+            let pushes = pushes(&self.database, request, &reply);
+            (reply, pushes)
+        };
+        taken.iter().map(&asked).map(singly).collect()
     }
 
     /// Answers a request from `caller`, at this time in Unix seconds.
@@ -143,34 +236,8 @@ impl Store {
 
     fn serve(&mut self, caller: Caller, request: &Request, now_s: u32) -> Reply {
         let (run, capacity_bytes) = (self.run, self.capacity_bytes);
-        let answered = self.transact(|database| match request {
-            Request::Slot { slot, note } => {
-                let spared = Some(caller.key);
-                if request.is_adding()
-                    && !shares::make_room(database, spared, capacity_bytes, now_s)?
-                {
-                    return Ok(Err(Refusal::NoSpace));
-                }
-                slots::exchange(database, *slot, caller, note, now_s).map(Ok)
-            }
-            Request::Fetch { mailbox, serials } => {
-                listing::bodies(database, *mailbox, caller.key, serials).map(Ok)
-            }
-            Request::Exchange { mailbox, keys, parcels, slip, is_urgent, collect } => {
-                let post =
-                    Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
-                // Parcels that build on a history which the hub has lost would mislead their readers.
-                if request.is_adding()
-                    && listing::knows_cursor(database, *mailbox, collect)?
-                    && let Err(refusal) =
-                        post.store(keys, parcels, slip.as_deref(), *is_urgent, run)?
-                {
-                    return Ok(Err(refusal));
-                }
-                listing::page(database, *mailbox, caller.key, collect, post.room_bytes()?)
-                    .map(|page| Ok(Reply::Page(Page { now_s, ..page })))
-            }
-        });
+        let answered =
+            self.transact(|it| exchange(it, caller, request, run, capacity_bytes, now_s));
         let mut reply = answered.unwrap_or_else(|refusal| match refusal {
             Refusal::NoSpace if !request.is_adding() => Reply::Refused(Refusal::Unreadable),
             _ => Reply::Refused(refusal),
@@ -181,13 +248,14 @@ impl Store {
             // A disk that cannot be written must still hand out parcels. An alarm that matches no
             // other then has the caller wait for a visit next time.
             let audience = collect.known_audience;
-            let alarm =
-                self.transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok));
-            page.alarm = alarm.unwrap_or_else(|_| rand::random());
-            page.is_crowded = self.is_crowded();
-            if collect.known_alarm.is_some_and(|known| known != page.alarm) {
-                listing::keep_shortest_bodies(page);
+            if self
+                .transact(|it| alarms::listen(it, *mailbox, caller.key, audience).map(Ok))
+                .is_err()
+            {
+                page.alarm = rand::random();
             }
+            self.look_at_room();
+            page.is_crowded = self.is_crowded.load(Relaxed);
         }
         reply
     }
@@ -197,55 +265,71 @@ impl Store {
         alarms::all(&self.database, recipient).ok()
     }
 
-    /// Who is to be told at once of the request that has just been answered with `reply`, and what.
-    pub fn pushes(&self, request: &Request, reply: &Reply) -> Vec<(Key, Alarms)> {
-        let (Request::Exchange { mailbox, is_urgent: true, .. }, Reply::Page(page)) =
-            (request, reply)
-        else {
-            return Vec::new();
-        };
-        let is_stored = request.is_adding() && !page.is_restart;
-        let raised = is_stored.then(|| alarms::just_raised(&self.database, *mailbox).ok());
-        let push = |(key, alarm)| (key, Alarms::from_iter([(*mailbox, alarm)]));
-        raised.flatten().into_iter().flatten().map(push).collect()
-    }
-
     /// Removes the parcels and notes that have expired by this time, and the keys that have none left.
     pub fn expire(&mut self, now_s: u32) {
+        self.expire_parcels(now_s, Part::WHOLE);
+        self.expire_the_rest(now_s, Part::WHOLE);
+    }
+
+    pub(super) fn expire_parcels(&mut self, now_s: u32, part: Part) {
         let before_s = now_s.saturating_sub(limits::PARCEL_LIFETIME_S);
-        let capacity_bytes = self.capacity_bytes;
+        let Ok([_, last]) = self.transact(|it| part.rows(it, "parcels").map(Ok)) else { return };
+        let next = if part.is_last() { 0 } else { last.saturating_add(1) };
+        let rows = [std::mem::replace(&mut self.next_to_expire, next), last];
         // A removal needs room in the log, so on a disk that is nearly full it goes in smaller steps.
         let mut count = 1 << 20;
         while count > 0 {
-            match self.transact(|it| expiry::remove_parcels(it, before_s, count).map(Ok)) {
+            match self.transact(|it| expiry::remove_parcels(it, rows, before_s, count).map(Ok)) {
                 Ok(removed) if removed < count as usize => count = 0,
                 Ok(_) => count = count.saturating_mul(2),
                 Err(_) => count /= 2,
             }
-            self.empty_log();
+            if part.is_last() || self.is_disk_low() {
+                self.empty_log();
+            }
         }
-        _ = self.transact(|it| expiry::remove_the_rest(it, now_s, capacity_bytes).map(Ok));
-        let ballast = self.path.as_deref().map(Ballast::beside);
+    }
+
+    pub(super) fn expire_the_rest(&mut self, now_s: u32, part: Part) {
+        let capacity_bytes = self.capacity_bytes;
+        _ = self.transact(|it| expiry::remove_the_rest(it, part, now_s, capacity_bytes).map(Ok));
+        let ballast = self.path.as_deref().filter(|_| part.is_last()).map(Ballast::beside);
         ballast.inspect(|it| it.fill_leaving(limits::DISK_LAST_RESERVE_BYTES));
     }
 
     /// Throws the file away if it has damage that no request would show.
     pub fn check(&mut self) {
-        _ = self.transact(|database| soundness::check_all(database).map(Ok));
+        self.check_part(Part::WHOLE);
     }
 
-    /// Whether the mailboxes have less than an eighth of their capacity left, or the disk is low.
-    fn is_crowded(&self) -> bool {
-        let free_bytes = self.path.as_ref().and_then(|path| fs4::available_space(path).ok());
-        self.size_bytes() > self.capacity_bytes / 8 * 7
-            || free_bytes.is_some_and(|it| it < limits::DISK_LOW_BYTES)
+    pub(super) fn check_part(&mut self, part: Part) {
+        _ = self.transact(|database| soundness::check(database, part).map(Ok));
+    }
+
+    /// Notes whether the mailboxes have less than an eighth of their capacity left, or the disk is low, and
+    /// gives their size. It also empties a log that readers have kept from beginning again.
+    pub(super) fn look_at_room(&self) -> u64 {
+        let log = self.path.as_deref().and_then(|it| fs::metadata(beside(it, "-wal")).ok());
+        if log.is_some_and(|it| it.len() > limits::LOG_BYTES) {
+            self.empty_log();
+        }
+        let bytes = self.size_bytes();
+        self.is_crowded.store(bytes > self.capacity_bytes / 8 * 7 || self.is_disk_low(), Relaxed);
+        bytes
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        fs4::available_space(self.path.as_ref()?).ok()
+    }
+
+    fn is_disk_low(&self) -> bool {
+        self.free_bytes().is_some_and(|it| it < limits::DISK_LOW_BYTES)
     }
 
     /// Whether the disk can take a post, in the log and again in the file, and keep the room that expiry needs.
     fn has_room_for(&self, request: &Request) -> bool {
         let Request::Exchange { .. } = request else { return true };
-        let free_bytes = || fs4::available_space(self.path.as_ref()?).ok();
-        if !request.is_adding() || free_bytes().is_none_or(|it| it >= limits::DISK_LOW_BYTES) {
+        if !request.is_adding() || !self.is_disk_low() {
             return true;
         }
         self.empty_log();
@@ -253,7 +337,7 @@ impl Store {
             true => limits::DISK_LAST_RESERVE_BYTES,
             false => limits::DISK_RESERVE_BYTES,
         };
-        free_bytes() >= Some(2 * post_bytes(request) as u64 + reserve_bytes)
+        self.free_bytes() >= Some(2 * post_bytes(request) as u64 + reserve_bytes)
     }
 
     /// Moves what the write-ahead log holds into the file, and gives its room back to the disk.
@@ -293,10 +377,82 @@ impl Store {
     fn discard(&mut self) -> Result<(), StoreError> {
         // The old connection must be closed before its files go. This one has no tables, so if the
         // rest fails, the next request counts as damage and tries again.
+        self.readers.iter().for_each(|it| it.attach(None));
         self.database = Connection::open_in_memory()?;
         self.database = begin_afresh(self.path.as_deref())?;
+        self.readers.iter().for_each(|it| it.attach(self.shared_path()));
         Ok(())
     }
+}
+
+impl Drop for Store {
+    /// The connection that writes must be the last, to move the log into the file.
+    fn drop(&mut self) {
+        self.readers.iter().for_each(|it| it.attach(None));
+    }
+}
+
+/// Does what a request asks, but for noting whom its caller heeds. After a refusal it must be undone.
+fn exchange(
+    database: &Connection,
+    caller: Caller,
+    request: &Request,
+    run: i64,
+    capacity_bytes: u64,
+    now_s: u32,
+) -> rusqlite::Result<Result<Reply, Refusal>> {
+    match request {
+        Request::Slot { slot, note } => {
+            if request.is_adding() {
+                if !shares::make_room(database, Some(caller.key), capacity_bytes, now_s)? {
+                    return Ok(Err(Refusal::NoSpace));
+                }
+                slots::leave(database, *slot, caller, note, now_s)?;
+            }
+            slots::list(database, *slot).map(Ok)
+        }
+        Request::Fetch { mailbox, serials, hashes } => {
+            listing::bodies(database, *mailbox, caller.key, serials, hashes).map(Ok)
+        }
+        Request::Exchange { mailbox, keys, parcels, slip, is_urgent, collect } => {
+            let post = Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
+            // Parcels that build on a history which the hub has lost would mislead their readers.
+            let may_add =
+                request.is_adding() && listing::knows_cursor(database, *mailbox, collect)?;
+            let has_yielded = may_add
+                && collect.yields
+                && !is_urgent
+                && listing::is_forestalled(database, *mailbox, collect, parcels)?;
+            if may_add
+                && !has_yielded
+                && let Err(refusal) = post.store(keys, parcels, slip.as_deref(), *is_urgent, run)?
+            {
+                return Ok(Err(refusal));
+            }
+            let alarm =
+                alarms::hearing(database, *mailbox, caller.key, collect.known_audience)?.alarm;
+            listing::page(database, *mailbox, caller.key, collect, alarm, now_s)
+                .map(|it| Ok(Reply::Page(Page { has_yielded, ..it })))
+        }
+    }
+}
+
+/// Who is to be told of the request that has just been answered with `reply`.
+fn pushes(database: &Connection, request: &Request, reply: &Reply) -> Pushes {
+    let (Request::Exchange { mailbox, is_urgent: true, .. }, Reply::Page(page)) = (request, reply)
+    else {
+        return Vec::new();
+    };
+    let is_stored = request.is_adding() && !page.is_restart;
+    let raised = is_stored.then(|| alarms::just_raised(database, *mailbox).ok());
+    let push = |(key, alarm)| (key, Alarms::from_iter([(*mailbox, alarm)]));
+    raised.flatten().into_iter().flatten().map(push).collect()
+}
+
+/// Has each statement prepared only once. By default SQLite plans some afresh for each value.
+pub(super) fn keep_statements(database: &Connection) -> rusqlite::Result<()> {
+    database.set_prepared_statement_cache_capacity(limits::STATEMENTS);
+    database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true).map(drop)
 }
 
 /// What a request's keys and parcels take of the file.
@@ -317,7 +473,7 @@ fn connect(path: Option<&Path>) -> rusqlite::Result<Connection> {
     let connect_with = |setting| {
         let database = path.map_or_else(Connection::open_in_memory, open)?;
         database.execute_batch(setting).and_then(|()| database.execute_batch(SCHEMA))?;
-        Ok(database)
+        keep_statements(&database).map(|()| database)
     };
     // A full disk takes neither that setting, which the file keeps anyway, nor the shared-memory file
     // that an exclusive connection does without.
@@ -341,14 +497,19 @@ fn begin_afresh(path: Option<&Path>) -> Result<Connection, StoreError> {
 
 fn remove(path: Option<&Path>) -> io::Result<()> {
     for ending in ["-wal", "-shm", ""] {
-        let Some(mut file) = path.map(|path| path.as_os_str().to_owned()) else { break };
-        file.push(ending);
-        match fs::remove_file(file) {
+        let Some(path) = path else { break };
+        match fs::remove_file(beside(path, ending)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }
     }
     Ok(())
+}
+
+fn beside(path: &Path, ending: &str) -> PathBuf {
+    let mut file = path.as_os_str().to_owned();
+    file.push(ending);
+    file.into()
 }
 
 fn is_full(error: &rusqlite::Error) -> bool {

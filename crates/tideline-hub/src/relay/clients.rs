@@ -5,23 +5,28 @@
 //! [`Budget`] for what waits for it, and is disconnected if it holds the most when that runs out.
 
 use std::{
-    collections::{BTreeMap, HashMap},
-    net::Ipv4Addr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    collections::{BTreeMap, HashMap, HashSet},
+    net::{Ipv4Addr, SocketAddr},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard},
 };
 
 use iroh_base::PublicKey;
 use iroh_relay::protos::relay::RelayToClientMsg;
 use prometheus_client::metrics::counter::Counter;
-use tideline_net::{Account, Budget, Charge, Key, Origin};
-use tokio::sync::Notify;
+use tideline_net::{
+    Account, Budget, Charge, Key, Origin,
+    desk::{self, Hint},
+};
+use tokio::sync::{Notify, Semaphore};
 
-use super::fair_queue::FairQueue;
+use super::{fair_queue::FairQueue, roll::Roll};
 use crate::{limits, sockets::Host};
 
 pub(crate) struct Clients {
     /// The most that are served at once.
     pub capacity: usize,
+    /// How many files this process may have open.
+    files: usize,
     /// How many connections have been admitted.
     pub admitted: Counter,
     /// How many messages found no room in a queue.
@@ -30,13 +35,15 @@ pub(crate) struct Clients {
     pub budget: Budget,
     /// The key of the hub's own mailboxes, which connect like a client but are not counted as one.
     own_key: Key,
-    table: Mutex<Table>,
+    table: RwLock<Table>,
+    /// The alarms that each of these people is pushed whenever she comes.
+    reminders: Mutex<HashMap<Key, Vec<[u8; 16]>>>,
 }
 
 #[derive(Default)]
 struct Table {
-    /// The connections under each key. Only the last, which is the newest, is sent anything.
-    by_key: HashMap<PublicKey, Vec<Arc<Client>>>,
+    /// The connections under the beginning of each key. Only a key's last, which is its newest, is sent anything.
+    by_key: HashMap<Hint, Vec<Arc<Client>>>,
     /// The counted connections of each host, by their numbers.
     by_host: HashMap<Host, BTreeMap<u64, Arc<Client>>>,
     count: usize,
@@ -45,8 +52,14 @@ struct Table {
 /// One connection.
 pub(super) struct Client {
     pub key: PublicKey,
+    pub source: SocketAddr,
     host: Host,
     number: u64,
+    roll: Mutex<Roll>,
+    /// Those to whom it has sent anything, or would have. They are told when it leaves.
+    receivers: Mutex<HashSet<PublicKey>>,
+    /// What its host may [lease](super::lease).
+    pub leases: Arc<Semaphore>,
     pub account: Account,
     queue: Mutex<(FairQueue<RelayToClientMsg>, Charge)>,
     /// Says that the queue has grown.
@@ -70,11 +83,13 @@ impl Clients {
         let capacity = files.saturating_sub(limits::RESERVED_FILES).max(files / 2);
         Self {
             capacity: capacity.min(limits::CLIENTS),
+            files,
             admitted: Counter::default(),
             dropped: Counter::default(),
             budget,
             own_key,
-            table: Mutex::default(),
+            table: RwLock::default(),
+            reminders: Mutex::default(),
         }
     }
 
@@ -82,13 +97,23 @@ impl Clients {
         self.table().count
     }
 
+    /// How many more connections there are files for.
+    pub fn spare_files(&self) -> usize {
+        self.files.saturating_sub(self.count() + limits::RESERVED_FILES)
+    }
+
     pub fn count_at(&self, host: Host) -> usize {
         self.table().count_at(host)
     }
 
     /// Gives a place to a caller who has proved its key, unless none can be had.
-    pub(super) fn register(self: &Arc<Self>, key: PublicKey, host: Host) -> Option<Registration> {
-        let (mut table, is_counted) = (self.table(), *key.as_bytes() != self.own_key);
+    pub(super) fn register(
+        self: &Arc<Self>,
+        key: PublicKey,
+        source: SocketAddr,
+    ) -> Option<Registration> {
+        let host = Host::of(source);
+        let (mut table, is_counted) = (self.table_mut(), *key.as_bytes() != self.own_key);
         if is_counted && table.count >= self.capacity {
             table.evict_in_favour_of(host)?;
         }
@@ -98,41 +123,91 @@ impl Clients {
         let eviction = is_evicted.clone();
         let account =
             budget.open(Origin::Host(host.0), *key.as_bytes(), move || eviction.notify_one());
+        let neighbour = table.by_host.get(&host).and_then(|it| it.values().next());
+        let leases = neighbour.map(|it| it.leases.clone());
         let client = Arc::new(Client {
+            leases: leases.unwrap_or_else(|| Arc::new(Semaphore::new(limits::HOST_LEASED_BYTES))),
             key,
+            source,
             host,
+            roll: Mutex::default(),
+            receivers: Mutex::default(),
             number: if is_counted { self.admitted.inc() } else { u64::MAX },
             queue: Mutex::new((FairQueue::new(), account.charge(0))),
             account,
             has_queued: Notify::new(),
             is_evicted,
         });
-        table.by_key.entry(key).or_default().push(client.clone());
+        table.by_key.entry(desk::hint(key.as_bytes())).or_default().push(client.clone());
         if is_counted {
             table.by_host.entry(host).or_default().insert(client.number, client.clone());
             table.count += 1;
         }
+        drop(table);
+        let reminders = self.reminders().get(key.as_bytes()).cloned();
+        reminders.iter().flatten().for_each(|it| self.push(key.as_bytes(), it));
         Some(Registration { client, clients: self.clone() })
     }
 
     /// Queues an alarm from the hub itself for the holder of `key`, if they are connected.
     pub fn push(&self, key: &Key, alarm: &[u8]) {
-        let (Ok(key), Ok(remote_endpoint_id)) =
-            (PublicKey::from_bytes(key), PublicKey::from_bytes(&self.own_key))
-        else {
-            return;
-        };
-        let Some(receiver) = self.table().by_key.get(&key).and_then(|it| it.last().cloned()) else {
-            return;
-        };
-        let datagrams = [tideline_net::ALARM_PREFIX, alarm].concat().into();
-        // It has a share of the queue to itself, so it does not wait behind relayed packets.
-        let sender = (Host(Ipv4Addr::UNSPECIFIED.into()), self.own_key);
-        self.enqueue(
-            sender,
-            &receiver,
-            RelayToClientMsg::Datagrams { remote_endpoint_id, datagrams },
-        );
+        let receiver = self.table().under(key).next_back().cloned();
+        if let Some(receiver) = receiver
+            && let Ok(remote_endpoint_id) = PublicKey::from_bytes(&self.own_key)
+        {
+            let datagrams = [tideline_net::ALARM_PREFIX, alarm].concat().into();
+            self.tell(&receiver, RelayToClientMsg::Datagrams { remote_endpoint_id, datagrams });
+        }
+    }
+
+    /// Pushes an alarm now, and whenever the holder of `key` comes.
+    pub fn remind(&self, key: Key, alarm: [u8; 16]) {
+        let mut all = self.reminders();
+        if all.len() < limits::REMINDED || all.contains_key(&key) {
+            let hers = all.entry(key).or_default();
+            if hers.len() < limits::REMINDERS_FOR_ONE && !hers.contains(&alarm) {
+                hers.push(alarm);
+            }
+        }
+        drop(all);
+        self.push(&key, &alarm);
+    }
+
+    pub fn stop_reminding(&self, key: Key, alarm: [u8; 16]) {
+        let mut all = self.reminders();
+        let rest = Vec::from_iter(all.remove(&key).into_iter().flatten().filter(|&it| it != alarm));
+        all.extend((!rest.is_empty()).then_some((key, rest)));
+    }
+
+    fn reminders(&self) -> MutexGuard<'_, HashMap<Key, Vec<[u8; 16]>>> {
+        self.reminders.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Queues a message from the hub itself. That has a share of the queue, so it does not wait behind relayed packets.
+    pub(super) fn tell(&self, receiver: &Client, message: RelayToClientMsg) {
+        self.enqueue((Host(Ipv4Addr::UNSPECIFIED.into()), self.own_key), receiver, message);
+    }
+
+    /// Queues a message from one client to another.
+    pub(super) fn pass_on(&self, sender: &Client, receiver: &Client, message: RelayToClientMsg) {
+        self.enqueue((sender.host, *sender.key.as_bytes()), receiver, message);
+    }
+
+    /// The newest connection under each of these that has any, and its place among them.
+    pub(super) fn find_all(&self, hints: &[Hint]) -> Vec<(usize, Arc<Client>)> {
+        let table = self.table();
+        let find = |(index, hint)| Some((index, table.by_key.get(hint)?.last()?.clone()));
+        hints.iter().enumerate().filter_map(find).collect()
+    }
+
+    /// Whether it is the hub's own mailboxes.
+    pub(super) fn is_own(&self, client: &Client) -> bool {
+        *client.key.as_bytes() == self.own_key
+    }
+
+    /// Whether it is charged for what it keeps all the time, as it is at a host with many.
+    pub(super) fn is_charged(&self, client: &Client) -> bool {
+        self.count_at(client.host) > limits::UNCHARGED_CLIENTS
     }
 
     fn enqueue(&self, sender: (Host, Key), receiver: &Client, message: RelayToClientMsg) {
@@ -147,12 +222,21 @@ impl Clients {
         receiver.has_queued.notify_one();
     }
 
-    fn table(&self) -> MutexGuard<'_, Table> {
-        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    fn table(&self) -> RwLockReadGuard<'_, Table> {
+        self.table.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn table_mut(&self) -> RwLockWriteGuard<'_, Table> {
+        self.table.write().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Table {
+    fn under(&self, key: &Key) -> impl DoubleEndedIterator<Item = &Arc<Client>> {
+        let namesakes = self.by_key.get(&desk::hint(key)).into_iter().flatten();
+        namesakes.filter(move |it| it.key.as_bytes() == key)
+    }
+
     fn count_at(&self, host: Host) -> usize {
         self.by_host.get(&host).map_or(0, BTreeMap::len)
     }
@@ -168,10 +252,11 @@ impl Table {
 
     /// Does nothing to a client that has been removed already.
     fn remove(&mut self, client: &Arc<Client>) {
-        if let Some(namesakes) = self.by_key.get_mut(&client.key) {
+        let hint = desk::hint(client.key.as_bytes());
+        if let Some(namesakes) = self.by_key.get_mut(&hint) {
             namesakes.retain(|other| !Arc::ptr_eq(other, client));
             if namesakes.is_empty() {
-                self.by_key.remove(&client.key);
+                self.by_key.remove(&hint);
             }
         }
         if let Some(neighbours) = self.by_host.get_mut(&client.host) {
@@ -184,6 +269,21 @@ impl Table {
 }
 
 impl Client {
+    pub fn roll(&self) -> MutexGuard<'_, Roll> {
+        self.roll.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn add_receiver(&self, key: PublicKey) {
+        let mut receivers = self.receivers.lock().unwrap_or_else(PoisonError::into_inner);
+        if receivers.len() < limits::REMEMBERED_RECEIVERS {
+            receivers.insert(key);
+        }
+    }
+
+    pub fn take_receivers(&self) -> HashSet<PublicKey> {
+        std::mem::take(&mut self.receivers.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
     /// The next message to send this client.
     pub fn dequeue(&self) -> Option<RelayToClientMsg> {
         self.with_queue(FairQueue::pop)
@@ -200,7 +300,7 @@ impl Client {
 impl Registration {
     /// Queues a message from this client for the holder of `key`. Says whether they are connected.
     pub fn send(&self, key: &PublicKey, message: RelayToClientMsg) -> bool {
-        let receiver = self.clients.table().by_key.get(key).and_then(|it| it.last().cloned());
+        let receiver = self.clients.table().under(key.as_bytes()).next_back().cloned();
         receiver.map(|receiver| self.enqueue(&receiver, message)).is_some()
     }
 
@@ -212,18 +312,18 @@ impl Registration {
     /// Whether this is the only connection under its key.
     pub fn is_the_last(&self) -> bool {
         let table = self.clients.table();
-        let mut namesakes = table.by_key.get(&self.client.key).into_iter().flatten();
+        let mut namesakes = table.under(self.client.key.as_bytes());
         namesakes.all(|other| Arc::ptr_eq(other, &self.client))
     }
 
     fn enqueue(&self, receiver: &Client, message: RelayToClientMsg) {
-        self.clients.enqueue((self.client.host, *self.client.key.as_bytes()), receiver, message);
+        self.clients.pass_on(&self.client, receiver, message);
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.clients.table().remove(&self.client);
+        self.clients.table_mut().remove(&self.client);
     }
 }
 
@@ -239,7 +339,7 @@ mod tests {
         let clients = Arc::new(Clients { capacity: 10, ..Clients::new([0; 32], Budget::new(0)) });
         let fill = |host: u8| {
             let key = || SecretKey::from_bytes(&rand::random()).public();
-            let register = || clients.register(key(), Host([192, 0, 2, host].into()));
+            let register = || clients.register(key(), ([192, 0, 2, host], 1).into());
             Vec::from_iter(std::iter::from_fn(register).take(20))
         };
         let (first, second) = (fill(1), fill(2));

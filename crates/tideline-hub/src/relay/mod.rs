@@ -14,17 +14,22 @@
 //! | The processor | [`throttle`] |
 //! | The line to each client | [`fair_queue`] |
 //!
+//! A client also makes requests of the hub itself, at its [`desk`].
+//!
 //! The handshake and the frames are iroh's. Its server is not used, since that gives each client a
 //! single queue, which any other client can keep full.
 
 pub(crate) mod clients;
+mod desk;
 mod fair_queue;
-mod lobby;
+mod lease;
+pub(crate) mod lobby;
+mod roll;
 mod session;
 mod throttle;
 mod websocket;
 
-use std::sync::Arc;
+use std::{io, net::SocketAddr, sync::Arc};
 
 use axum::http::header::AUTHORIZATION;
 use iroh_relay::{
@@ -37,18 +42,20 @@ use rustls::{ServerConfig, server::Acceptor};
 use tideline_net::{Cause, Key, StandIn};
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
-use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use self::{
     clients::Registration,
-    lobby::{Knocked, Lobby},
+    desk::{Desk, Office},
+    lobby::{Lobby, Place},
     throttle::{Throttled, Throttles},
     websocket::WebSocket,
 };
-use crate::{identity::Identity, limits, metrics::Metrics, sockets::Host};
+use crate::{identity::Identity, limits, mailbox::Clerks, metrics::Metrics, sockets::Host};
 
 pub(crate) struct Relay {
     tls: Arc<ServerConfig>,
@@ -57,46 +64,62 @@ pub(crate) struct Relay {
     /// What the `Authorization` header must begin with. The rest of it is a [`StandIn`].
     authorization: Vec<u8>,
     parsed_keys: KeyCache,
+    /// The turns of handshakes.
+    openings: Semaphore,
+    office: Arc<Office>,
     metrics: Arc<Metrics>,
 }
 
 impl Relay {
-    pub fn new(tls: ServerConfig, identity: &Identity, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        tls: ServerConfig,
+        identity: &Identity,
+        clerks: Arc<Clerks>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         Self {
             tls: Arc::new(tls),
             knock: identity.password.knock(),
             key: identity.key(),
             authorization: format!("Bearer {}", identity.password.token()).into(),
             parsed_keys: KeyCache::new(limits::PARSED_KEYS),
+            openings: Semaphore::new(limits::HANDSHAKES_A_ROUND),
+            office: Arc::new(Office::new(clerks, metrics.clone())),
             metrics,
         }
     }
 
     /// Serves callers side by side, for ever. Dropping this future disconnects them all.
-    pub async fn serve(self, listener: TcpListener) {
+    pub async fn serve(self, listener: TcpListener, lobby: Lobby) {
         let (relay, mut callers) = (Arc::new(self), JoinSet::new());
-        let (mut lobby, mut throttles) = (Lobby::default(), Throttles::default());
+        let mut throttles = Throttles::default();
         loop {
             while callers.try_join_next().is_some() {}
-            let Ok((stream, source)) = listener.accept().await else {
+            lobby.make_room(relay.metrics.clients.spare_files());
+            let Ok((mut stream, source)) = listener.accept().await else {
                 sleep(limits::ACCEPT_PAUSE).await;
                 continue;
             };
             let (relay, host) = (relay.clone(), Host::of(source));
-            let (knocked, eviction) = lobby.enter(host);
+            let (place, eviction) = lobby.enter(host);
+            if lobby.is_crowded() {
+                let Ok(looked_at) = relay.look_for_knock(stream, &place) else { continue };
+                stream = looked_at;
+            }
             send_promptly(&stream);
             let stream = throttles.apply(stream, host, relay.metrics.slowed.clone());
             callers.spawn(async move {
                 // The handshake's state is large, and a client must not hold it for as long as it stays.
-                let admission = Box::pin(relay.admit(stream, host, knocked));
+                let admission = Box::pin(relay.admit(stream, source, place));
                 let admitted = tokio::select! {
-                    admission = timeout(limits::HANDSHAKE_TIMEOUT, admission) => admission.ok(),
+                    admission = admission => Some(admission),
                     _ = eviction => None,
                 };
                 match admitted {
                     Some(Ok((registration, socket))) => {
                         let frames = RelayedStream::new(socket, relay.parsed_keys.clone());
-                        session::run(registration, frames, &relay.metrics).await;
+                        let desk = Desk::new(relay.office.clone(), registration.client.clone());
+                        session::run(registration, desk, frames, &relay.metrics).await;
                     }
                     _ => _ = relay.metrics.turned_away.inc(),
                 }
@@ -104,18 +127,46 @@ impl Relay {
         }
     }
 
+    /// Notes a knock that has come already, which in a crowd may not be read until its caller has been pushed out.
+    fn look_for_knock(&self, stream: TcpStream, place: &Place) -> io::Result<TcpStream> {
+        let (stream, mut first) = (stream.into_std()?, [0; limits::PEEKED_BYTES]);
+        let first = stream.peek(&mut first).map_or(&[][..], |bytes| &first[..bytes]);
+        if first.windows(self.knock.len()).any(|it| it == self.knock) {
+            place.note_knock();
+        }
+        TcpStream::from_std(stream)
+    }
+
     /// Makes a caller a client, if it shows the password, proves a key and finds a place.
     async fn admit(
         &self,
         stream: Throttled,
-        host: Host,
-        knocked: Knocked,
+        source: SocketAddr,
+        place: Place,
     ) -> Result<(Registration, Box<WebSocket>), Cause> {
-        let opening = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
-        if !opening.client_hello().alpn().into_iter().flatten().any(|name| name == self.knock) {
-            return Err("it did not knock".into());
+        let (came_at, _wait) = (Instant::now(), self.metrics.handshakes.begin());
+        let turn = async {
+            let mut opening = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+            if !opening.client_hello().alpn().into_iter().flatten().any(|name| name == self.knock) {
+                return Err("it did not knock".into());
+            }
+            place.note_knock();
+            opening.io.await_opening(&self.openings).await;
+            Ok::<_, Cause>(opening)
+        };
+        let opening = timeout(limits::HANDSHAKE_TIMEOUT, turn).await??;
+        if came_at.elapsed() > limits::HANDSHAKE_WAIT || opening.io.is_closed() {
+            return Err("it has gone, or soon will".into());
         }
-        knocked.set();
+        // Its state is larger still, and is not made for those who are only waiting.
+        timeout(limits::HANDSHAKE_END, Box::pin(self.shake_hands(opening, source))).await?
+    }
+
+    async fn shake_hands(
+        &self,
+        opening: StartHandshake<Throttled>,
+        source: SocketAddr,
+    ) -> Result<(Registration, Box<WebSocket>), Cause> {
         let stream = opening.into_stream(self.tls.clone()).await?;
         let (headers, mut socket) = WebSocket::accept(stream, &self.authorization).await?;
         let proof = headers.get(CLIENT_AUTH_HEADER).cloned();
@@ -133,14 +184,14 @@ impl Relay {
                 .and_then(|it| it.verify(self.key, proven.client_key))
                 .ok_or("its key stands for nobody")?,
         };
-        let registration = self.metrics.clients.register(key, host);
+        let registration = self.metrics.clients.register(key, source);
         let access = match registration {
             Some(_) => Access::Allow,
             None => Access::Deny { reason: Some("the hub is full".into()) },
         };
         proven.authorize_if(access, &mut socket).await?;
         let registration = registration.ok_or("the hub is full")?;
-        if self.metrics.clients.count_at(host) > limits::UNCHARGED_CLIENTS {
+        if self.metrics.clients.is_charged(&registration.client) {
             socket.charge_to(&registration.client.account);
         }
         Ok((registration, Box::new(socket)))

@@ -15,9 +15,10 @@ use std::{
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
     sync::Semaphore,
     task::{JoinHandle, yield_now},
@@ -28,7 +29,12 @@ use crate::{limits, sockets::Host};
 
 /// The turns of every host that has a connection.
 #[derive(Default)]
-pub(super) struct Throttles(HashMap<Host, Arc<Semaphore>>);
+pub(super) struct Throttles(HashMap<Host, Arc<Turns>>);
+
+struct Turns {
+    reads: Semaphore,
+    openings: Semaphore,
+}
 
 impl Throttles {
     /// Makes a connection wait for its host's turns. `slowed` is raised if it ever sends too fast.
@@ -37,12 +43,18 @@ impl Throttles {
             self.0.retain(|_, turns| Arc::strong_count(turns) > 1);
             self.0.reserve(self.0.len());
         }
-        let new = || Arc::new(Semaphore::new(limits::ROUND_BYTES));
+        let new = || {
+            Arc::new(Turns {
+                reads: Semaphore::new(limits::ROUND_BYTES),
+                openings: Semaphore::new(limits::HANDSHAKES_A_ROUND / 2),
+            })
+        };
         let turns = self.0.entry(host).or_insert_with(new).clone();
         let turn = Some(next_turn(turns.clone(), 0, None));
         Throttled {
             stream,
             turns,
+            free_reads: 0,
             turn,
             refilled_at: Instant::now(),
             slowed: Some(slowed),
@@ -53,7 +65,9 @@ impl Throttles {
 
 pub(super) struct Throttled {
     stream: TcpStream,
-    turns: Arc<Semaphore>,
+    turns: Arc<Turns>,
+    /// How many more reads have been paid for with the turn of its handshake.
+    free_reads: u32,
     /// What the next read waits for. It is sought as soon as the last read is done, so a client that
     /// seldom sends never waits.
     turn: Option<JoinHandle<()>>,
@@ -65,6 +79,20 @@ pub(super) struct Throttled {
 }
 
 impl Throttled {
+    /// Waits until a handshake may begin, which takes one of its host's turns and one of `all` for a round. So a
+    /// hub that is busy begins only as many as it can finish.
+    pub async fn await_opening(&mut self, all: &Semaphore) {
+        let _turns = (self.turns.openings.acquire().await, all.acquire().await);
+        yield_now().await;
+        (self.turn, self.free_reads) = (None, limits::HANDSHAKE_READS);
+    }
+
+    /// Whether the caller is known to have hung up.
+    pub fn is_closed(&self) -> bool {
+        let readiness = self.stream.ready(Interest::READABLE).now_or_never();
+        readiness.is_some_and(|it| it.ok().is_none_or(|it| it.is_read_closed()))
+    }
+
     /// Takes bytes from the token bucket. If that leaves it in debt, returns when the debt is paid.
     fn spend(&mut self, bytes: usize) -> Option<Instant> {
         let now = Instant::now();
@@ -81,13 +109,15 @@ impl Throttled {
 /// Waits until a host has paid for a read of this size, by lacking that much for a round.
 ///
 /// A turn is a task of its own, since a reader that polled twice in a row would cut its yield short.
-fn next_turn(turns: Arc<Semaphore>, bytes: usize, not_before: Option<Instant>) -> JoinHandle<()> {
+fn next_turn(turns: Arc<Turns>, bytes: usize, not_before: Option<Instant>) -> JoinHandle<()> {
     tokio::spawn(async move {
         if let Some(time) = not_before {
             sleep_until(time).await;
         }
-        let _turn =
-            turns.acquire_many(bytes.clamp(limits::READ_BYTES, limits::ROUND_BYTES) as u32).await;
+        let _turn = turns
+            .reads
+            .acquire_many(bytes.clamp(limits::READ_BYTES, limits::ROUND_BYTES) as u32)
+            .await;
         yield_now().await;
     })
 }
@@ -107,7 +137,10 @@ impl AsyncRead for Throttled {
         let bytes = buffer.filled().len() - before;
         self.read_bytes += bytes as u64;
         let not_before = self.spend(bytes);
-        self.turn = Some(next_turn(self.turns.clone(), bytes, not_before));
+        self.free_reads = self.free_reads.saturating_sub(1);
+        if self.free_reads == 0 {
+            self.turn = Some(next_turn(self.turns.clone(), bytes, not_before));
+        }
         Poll::Ready(Ok(()))
     }
 }

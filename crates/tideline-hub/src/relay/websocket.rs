@@ -14,8 +14,8 @@ use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use iroh_relay::{
     ExportKeyingMaterial, MAX_PACKET_SIZE, http::ProtocolVersion, protos::streams::StreamError,
 };
-use tideline_net::{Account, Cause, Charge};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, join};
+use tideline_net::{Account, Cause, Charge, PROTOCOL, desk, read_head};
+use tokio::io::{AsyncWriteExt, join};
 use tokio_rustls::server::TlsStream;
 use tokio_websockets::{Limits, Message, ServerBuilder, WebSocketStream};
 
@@ -53,7 +53,10 @@ impl Buffers {
         self.unflushed_bytes = bytes;
         if let Some(charge) = &mut self.charge {
             // A buffer grows by doubling.
-            charge.set(2 * self.longest_read_bytes + bytes);
+            charge.set(
+                (2 * self.longest_read_bytes).saturating_sub(limits::UNCHARGED_BUFFER_BYTES)
+                    + bytes,
+            );
         }
     }
 }
@@ -67,9 +70,12 @@ impl WebSocket {
     ) -> Result<(HeaderMap, Self), Cause> {
         let builder = ServerBuilder::new()
             .limits(Limits::default().max_payload_len(Some(MAX_PACKET_SIZE)))
-            .add_header(SEC_WEBSOCKET_PROTOCOL, ProtocolVersion::V2.to_header_value())?;
-        let mut response = Vec::new();
-        let exchange = join((&mut stream).take(limits::REQUEST_BYTES), &mut response);
+            .add_header(SEC_WEBSOCKET_PROTOCOL, ProtocolVersion::V2.to_header_value())?
+            .add_header(desk::HEADER.parse()?, PROTOCOL.into())?;
+        // The caller's first messages may follow without a pause.
+        let (request, mut response) =
+            (read_head(&mut stream, limits::REQUEST_BYTES).await?, Vec::new());
+        let exchange = join(request.as_bytes(), &mut response);
         let headers = builder.accept(exchange).await?.0.into_parts().0.headers;
         let shown =
             headers.get(AUTHORIZATION).and_then(|it| it.as_bytes().get(..authorization.len()));

@@ -16,6 +16,7 @@ use crate::{
     Shortfall,
     backoff::Backoff,
     coverage::{Coverage, Question},
+    duty::{Carrier, is_crowd},
     gap::Gap,
     limits,
     long_work::{LongWork, excluded_among},
@@ -24,6 +25,7 @@ use crate::{
     put_off::PutOff,
     repair::Repair,
     reported::Reported,
+    shelf::Shelf,
     shortage::Shortage,
     slip::Slip,
     spared::Spared,
@@ -44,10 +46,14 @@ pub struct Mailbox {
     pub(crate) furthest: Cursor,
     /// The alarm of the last page, when everything was last collected.
     pub(crate) alarm: Alarm,
+    /// The user's [unseatings](crate::count_unseatings), when everything was last collected and none was left to post.
+    pub(crate) unseatings_left: u32,
     /// Whom the request for that page named.
     pub(crate) asked: Asked,
     strangers: Strangers,
     pub(crate) coverage: Coverage,
+    pub(crate) carrier: Option<Carrier>,
+    pub(crate) shelf: Shelf,
     pub(crate) repair: Repair,
     pub(crate) lost_work: LostWork,
     /// The times that the hub has lost parcels which were relied on.
@@ -88,7 +94,7 @@ pub struct Mailbox {
     /// If excluded work was passed over: the size of the ledger then. More permissions may make it count.
     pub(crate) passed_over_at: Option<u32>,
     pub(crate) spared: Spared,
-    /// The digest of the listing of this hub, and of the members, for whose sake the user has last been made to report.
+    /// Half a digest of the listing of this hub, and half of the members, for whose sake the user has last been made to report.
     reported_listing: Option<Digest>,
     /// The parcels for which the disk had no space.
     pub(crate) shortage: Option<Shortage>,
@@ -131,15 +137,20 @@ impl Mailbox {
     }
 
     /// Has the user report at once, so that colleagues see that they hold these operations, which list the hub.
-    /// That is done once for each audience, since a newcomer cannot read an earlier report. Says whether it is due.
+    /// That is done once for each audience, since a newcomer cannot read an earlier report, but in a crowd at
+    /// most once a day. Says whether it is due.
     pub fn report_listing<D: Disk>(
         &mut self,
         replica: &Replica<D>,
         listing: impl Iterator<Item = OpId>,
+        now_s: u32,
     ) -> bool {
-        let members = audience(replica);
-        let digest = Digest::of_set(listing.chain(members.keys().iter().map(|key| OpId(key.0))));
-        let is_new = self.reported_listing.replace(digest) != Some(digest);
+        let (mut digest, half) = (Digest::of_set(listing), size_of::<Digest>() / 2);
+        digest.0[half..].copy_from_slice(&audience(replica).id()[half..]);
+        let is_same_listing =
+            self.reported_listing.is_some_and(|it| it.0[..half] == digest.0[..half]);
+        let can_wait = is_same_listing && is_crowd(replica) && self.repair.is_report_near(now_s);
+        let is_new = !can_wait && self.reported_listing.replace(digest) != Some(digest);
         if is_new {
             self.repair.make_report_due();
         }
@@ -235,13 +246,19 @@ impl Mailbox {
         }
         let roster = replica.dossier().permissions().roster;
         let could_drop = |key| replica.must_listen() || roster.role(key) == Some(Role::Admin);
-        let mut recipients = colleagues(replica).filter_map(|it| self.coverage.recipients.get(&it));
-        let is_suspect = self.furthest == Cursor::default()
-            || recipients.any(|it| it.addressed.question != Question::Settled);
+        let is_suspect = self.furthest == Cursor::default() || self.has_open_question(replica);
         if is_suspect && colleagues(replica).any(could_drop) {
             self.gap.note_suspect();
-            self.repair.note_unknown_loss();
+            if replica.must_listen() || !is_crowd(replica) {
+                self.repair.note_unknown_loss();
+            }
         }
+    }
+
+    /// Whether some colleague has asked about a gap, and nobody without one has answered.
+    pub(crate) fn has_open_question<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        let mut recipients = colleagues(replica).filter_map(|it| self.coverage.recipients.get(&it));
+        recipients.any(|it| it.addressed.question != Question::Settled)
     }
 
     /// Has a user who was out, and is a member again, answer no gap until someone has vouched for her.
@@ -294,6 +311,7 @@ impl Mailbox {
         (self.cursor, self.furthest) = Default::default();
         self.strangers = Strangers::default();
         self.posted_keys.clear();
+        self.shelf = Shelf::default();
         self.left_ends.clear();
         self.matched.clear();
         self.spared.forget();
@@ -317,10 +335,19 @@ impl Mailbox {
 
     /// When the user's tips are next to be reported, in Unix seconds.
     pub(crate) fn report_due_at_s<D: Disk>(&self, replica: &Replica<D>) -> u32 {
+        // One question about the hub does for a whole crowd, since its answer ends everyone's doubt.
+        let is_first_to_doubt = self.gap.doubts_hub()
+            && !self.repair.has_reported()
+            && is_crowd(replica)
+            && !self.has_open_question(replica);
+        let is_needed = is_first_to_doubt || self.needs_report(replica);
+        self.repair.due_at_s(is_needed, colleagues_in_use(replica).count() + 1)
+    }
+
+    /// Whether the user lacks something that only a report can bring, so that it is no mere routine.
+    pub(crate) fn needs_report<D: Disk>(&self, replica: &Replica<D>) -> bool {
         let lacks_copy = !replica.is_complete() || self.is_unvouched();
-        let awaits_copy = lacks_copy && !self.repair.has_reported();
-        self.repair
-            .due_at_s(awaits_copy || self.needs_repair(replica), colleagues(replica).count() + 1)
+        lacks_copy && !self.repair.has_reported() || self.needs_repair(replica)
     }
 
     /// Whose parcels to collect. Half a first copy cannot tell, and collects anyone's.
@@ -341,13 +368,7 @@ impl Mailbox {
     /// Goes back to the first parcel of anyone who was a stranger and is not now, or for which room has
     /// been made. Says whether it did.
     pub(crate) fn rewind<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
-        let room = limits::SKIPPED_POSTERS.saturating_sub(self.guests.len());
-        let has_posted = |key: &Key| {
-            !self.guests.contains(key)
-                && self.strangers.first_of([poster_hint(*key)].into_iter()).is_some()
-        };
-        let guests = Vec::from_iter(void_guests(replica).filter(has_posted).take(room));
-        self.guests.extend(guests);
+        self.guests.extend(self.new_guests(replica));
         let skipped = self.strangers.take_first(&self.posters(replica), &self.asked.posters);
         let unstored = self.shortage.take_if(|it| it.is_over(replica)).map(|it| it.serial);
         let Some(first) = skipped.into_iter().chain(unstored).min() else { return false };
@@ -355,6 +376,24 @@ impl Mailbox {
         // A removal may be among those parcels, so the saved alarm no longer rules one out.
         self.alarm = Alarm::default();
         true
+    }
+
+    /// Whether that may be due. Only a visit can do it, since the end of its page would undo another's.
+    pub(crate) fn must_rewind<D: Disk>(&self, replica: &Replica<D>) -> bool {
+        !self.new_guests(replica).is_empty()
+            || (self.strangers.clone())
+                .take_first(&self.posters(replica), &self.asked.posters)
+                .is_some()
+            || self.shortage.as_ref().is_some_and(|it| it.is_over(replica))
+    }
+
+    fn new_guests<D: Disk>(&self, replica: &Replica<D>) -> Vec<Key> {
+        let room = limits::SKIPPED_POSTERS.saturating_sub(self.guests.len());
+        let has_posted = |key: &Key| {
+            !self.guests.contains(key)
+                && self.strangers.first_of([poster_hint(*key)].into_iter()).is_some()
+        };
+        void_guests(replica).filter(has_posted).take(room).collect()
     }
 
     /// Goes back to the parcels that a quota has declined, if it is time, and their work has not come since.
@@ -409,6 +448,21 @@ impl Mailbox {
 pub(crate) fn colleagues<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
     let members = replica.dossier().permissions().roster.members().map(|(key, _)| key);
     members.filter(|&key| key != replica.owner() && replica.access(key) == Access::Member)
+}
+
+/// Those, but for keys that may be only on paper. Nobody waits for such a key, or counts it in a crowd.
+pub(crate) fn colleagues_in_use<D: Disk>(replica: &Replica<D>) -> impl Iterator<Item = Key> {
+    colleagues(replica).filter(|&key| !replica.dossier().now().is_spare(key))
+}
+
+impl Mailbox {
+    /// The colleagues who are to be left all that they lack. A spare key is in every audience, so that it misses
+    /// no removal, but it is left no copy until it has come here.
+    pub(crate) fn addressees<D: Disk>(&self, replica: &Replica<D>) -> impl Iterator<Item = Key> {
+        let has_come = |key: &Key| self.coverage.recipients.get(key).is_some_and(|it| it.is_seen());
+        colleagues(replica)
+            .filter(move |key| has_come(key) || !replica.dossier().now().is_spare(*key))
+    }
 }
 
 /// Those who were let in only by grants that fell with their author's seat, and so have no standing.

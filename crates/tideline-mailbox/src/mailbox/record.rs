@@ -21,6 +21,7 @@ use crate::{
     put_off::PutOff,
     repair::Repair,
     reported::Reported,
+    shelf::Shelf,
     shortage::Shortage,
     spared::Spared,
     strangers::Strangers,
@@ -28,18 +29,22 @@ use crate::{
     uncollected::Awaited,
     unheeded::Unheeded,
     wipe::Wipe,
-    wire::{Alarm, Collect, Cursor, MailboxId, Reply, Request, Serial, poster_hint},
+    wire::{Alarm, Audience, Collect, Cursor, MailboxId, Reply, Request, Serial, poster_hint},
 };
 
 const WHAT: &str = "a mailbox's record";
 /// The reasons for holding back a post, in the order of their numbers in a record.
 const HELD_BACK: [Shortfall; 3] = [Shortfall::Rationed, Shortfall::Paused, Shortfall::Wiped];
-const RECORD_VERSION: &[u8; 8] = b"mailbox5";
+const RECORD_VERSION: &[u8; 8] = b"mailbox7";
+/// A record of this version, or an earlier one, counts no unseatings.
+const UNCOUNTED_RECORD_VERSION: &[u8; 8] = b"mailbox6";
+/// A record of this version, or the one before, names its cuts in full.
+const FULL_RECORD_VERSION: &[u8; 8] = b"mailbox5";
 /// A record of this version has, in place of the gap, a judgement by the clock and a flag at its end.
 const CLOCKED_RECORD_VERSION: &[u8; 8] = b"mailbox4";
 
 impl Mailbox {
-    /// The bytes for [`Mailbox::restore`] and [`Bookmark::decode`]. They hold no secret.
+    /// The bytes for [`Mailbox::restore`] and [`Bookmark::decode`]. The only keys in them open work that the replica holds.
     pub fn encode<D: Disk>(&self, replica: &Replica<D>) -> Vec<u8> {
         let mut bytes = Vec::new();
         let out = &mut bytes;
@@ -52,6 +57,7 @@ impl Mailbox {
         out.put_option(self.settled, |digest, out| out.put(&digest.0));
         out.put_number(self.report_due_at_s(replica).min(self.put_off.due_at_s()));
         out.put_number(self.coverage.lost_through);
+        out.put_number(self.unseatings_left);
         self.strangers.encode(out);
         self.coverage.encode(replica.dossier().graph(), out);
         self.repair.encode(out);
@@ -86,19 +92,25 @@ impl Mailbox {
         encode_keys(&Vec::from_iter(self.guests.iter().copied()), out);
         self.reported.encode(out);
         self.long_work.encode_holders(out);
+        self.shelf.encode(replica.dossier().graph(), out);
         bytes
     }
 
     pub(super) fn decode<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Result<Self, Malformed> {
         let from = &mut Reader::new(saved);
-        let Bookmark { cursor, alarm, asked, settled, .. } = Bookmark::read(from)?;
+        let Bookmark { cursor, alarm, asked, settled, unseatings_left, .. } = Bookmark::read(from)?;
         let mut mailbox = Self {
             cursor,
             alarm,
+            unseatings_left,
             settled,
             asked,
             strangers: Strangers::decode(from)?,
-            coverage: Coverage::decode(replica.dossier().graph(), from)?,
+            coverage: Coverage::decode(
+                replica.dossier().graph(),
+                [RECORD_VERSION, UNCOUNTED_RECORD_VERSION].iter().any(|&it| saved.starts_with(it)),
+                from,
+            )?,
             repair: Repair::decode(from)?,
             losses: Backoff::decode(from)?,
             held_back: from
@@ -152,7 +164,11 @@ impl Mailbox {
         self.was_wiped = from.flag()?;
         self.guests = from.list(usize::MAX, WHAT, Key::decode)?.into_iter().collect();
         self.reported = Reported::decode(from)?;
-        self.long_work.decode_holders(from)
+        self.long_work.decode_holders(from)?;
+        if !from.rest().is_empty() {
+            self.shelf = Shelf::decode(replica.dossier().graph(), from)?;
+        }
+        Ok(())
     }
 
     /// Reads the end of a record of [`CLOCKED_RECORD_VERSION`], which may stop short anywhere. Its doubt
@@ -172,10 +188,11 @@ impl Mailbox {
     }
 }
 
-/// As much of a saved [`Mailbox`] as it takes to look for news without loading the dossier.
-#[derive(Clone, Debug)]
+/// As much of a saved [`Mailbox`] as it takes to look for news without loading the dossier. The default is
+/// that of someone who has read nothing.
+#[derive(Clone, Debug, Default)]
 pub struct Bookmark {
-    cursor: Cursor,
+    pub(crate) cursor: Cursor,
     /// Unless the hub has another alarm than this, no removal is waiting there.
     pub alarm: Alarm,
     asked: Asked,
@@ -183,6 +200,9 @@ pub struct Bookmark {
     /// When a visit is due though neither side has news.
     due_at_s: u32,
     lost_through: Serial,
+    pub(crate) unseatings_left: u32,
+    /// The audience that the hub was last told of, if the host has [recalled](Bookmark::recall_members) it.
+    pub(crate) members: Option<Audience>,
 }
 
 impl Bookmark {
@@ -192,7 +212,9 @@ impl Bookmark {
     }
 
     fn read(from: &mut Reader) -> Result<Self, Malformed> {
-        if ![RECORD_VERSION, CLOCKED_RECORD_VERSION].contains(&&from.array()?) {
+        let version = &from.array()?;
+        let earlier = [UNCOUNTED_RECORD_VERSION, FULL_RECORD_VERSION, CLOCKED_RECORD_VERSION];
+        if version != RECORD_VERSION && !earlier.contains(&version) {
             return Err(Malformed::Unknown(WHAT));
         }
         let hints = |from: &mut Reader| from.list(limits::RECIPIENTS, WHAT, Reader::array);
@@ -203,7 +225,30 @@ impl Bookmark {
             settled: from.option(|from| from.array().map(Digest))?,
             due_at_s: from.number()?,
             lost_through: from.number()?,
+            unseatings_left: if version == RECORD_VERSION { from.number()? } else { 0 },
+            members: None,
         })
+    }
+
+    /// Takes the keys of the members, the user among them. If the hub was last told of just those, it can spell
+    /// other audiences as differences.
+    pub fn recall_members(&mut self, members: &[Key]) {
+        let is_same =
+            members.iter().copied().map(poster_hint).eq(self.asked.members.iter().copied());
+        self.members = is_same.then(|| Audience::new(members.iter().copied()));
+    }
+
+    /// A request to list what follows.
+    pub(crate) fn request(&self, dossier: OpId, collect: Collect) -> Request {
+        let known_audience = self.members.as_ref().map(Audience::id).unwrap_or_default();
+        let collect = Collect { cursor: self.cursor, known_audience, ..collect };
+        let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
+        Request::Exchange { mailbox, keys, parcels, slip: None, is_urgent: false, collect }
+    }
+
+    /// Whether a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
+    pub fn is_settled(&self, digest: Digest, now_s: u32) -> bool {
+        self.settled == Some(digest) && now_s < self.due_at_s
     }
 
     /// Whether the hub has been told to heed the alarms of all these members.
@@ -211,24 +256,16 @@ impl Bookmark {
         members.iter().all(|&key| self.asked.members.binary_search(&poster_hint(key)).is_ok())
     }
 
-    /// A request for news, if a dossier with this [digest](tideline_sync::Hello::digest) has nothing to post.
+    /// A request for news, if a dossier with this digest [is settled](Self::is_settled).
     pub fn peek(&self, dossier: OpId, digest: Digest, now_s: u32) -> Option<Request> {
-        let posters = self.asked.posters.clone();
         let collect = Collect {
-            cursor: self.cursor,
-            posters,
+            posters: self.asked.posters.clone(),
             known_alarm: Some(self.alarm),
+            body_bytes: Some(0),
+            is_peek: true,
             ..Collect::default()
         };
-        let (mailbox, keys, parcels) = (MailboxId::of(dossier), Vec::new(), Vec::new());
-        (self.settled == Some(digest) && now_s < self.due_at_s).then_some(Request::Exchange {
-            mailbox,
-            keys,
-            parcels,
-            slip: None,
-            is_urgent: false,
-            collect,
-        })
+        self.is_settled(digest, now_s).then(|| self.request(dossier, collect))
     }
 
     /// Whether the reply to a peek shows that a visit would change nothing.

@@ -7,8 +7,10 @@ mod alarms;
 mod parcel;
 mod reply;
 mod request;
+mod spelling;
 
 pub use alarms::{Alarm, Alarms};
 pub use parcel::{Audience, KeyId, MailboxId, Parcel, Wrap, WrappedKey};
 pub use reply::{Listed, ListedKey, Page, Refusal, Reply};
 pub use request::{Collect, Cursor, PosterHint, Request, Serial, SlotId, poster_hint};
+pub use spelling::Spelling;

@@ -5,7 +5,7 @@ use tideline_core::{
     codec::{Put, Reader},
 };
 
-use super::{Alarm, Audience, Cursor, KeyId, Parcel, PosterHint, Serial, Wrap};
+use super::{Alarm, Cursor, KeyId, Parcel, PosterHint, Serial, Spelling, Wrap};
 use crate::limits;
 
 /// The answer to a [`Request`](super::Request).
@@ -46,6 +46,8 @@ pub struct Page {
     pub cursor: Cursor,
     /// The hub did not know the caller's cursor, so it stored nothing, and this page begins at the beginning.
     pub is_restart: bool,
+    /// The post was one that [yields](super::Collect::yields), and it has not been stored.
+    pub has_yielded: bool,
     /// Some parcels after the caller's cursor are gone, which the caller's members may have posted.
     pub has_lost: bool,
     /// Some parcels after the caller's cursor are gone, whoever posted them.
@@ -71,7 +73,7 @@ pub struct Page {
     /// The posters who were not asked for, each with their first parcel that was passed over.
     pub skipped: Vec<(PosterHint, Serial)>,
     /// The audiences of `keys`, but for the one that the caller knows.
-    pub audiences: Vec<Audience>,
+    pub audiences: Vec<Spelling>,
     /// The keys of `slips` and `parcels`.
     pub keys: Vec<ListedKey>,
     /// The slips of the members whose parcels the caller has missed, each with the last of those.
@@ -149,7 +151,7 @@ impl Page {
     fn encode(&self, out: &mut Vec<u8>) {
         self.cursor.encode(out);
         out.put(&[self.is_restart, self.has_lost, self.has_lost_any, self.has_more].map(u8::from));
-        out.put_byte(self.has_unnamed.into());
+        out.put(&[self.has_unnamed, self.has_yielded].map(u8::from));
         out.put_number(self.lost_through);
         out.put_number(self.exposed);
         out.put_number(self.now_s);
@@ -160,7 +162,7 @@ impl Page {
             out.put(hint);
             out.put_number(*serial);
         });
-        out.put_list(&self.audiences, Audience::encode);
+        out.put_list(&self.audiences, Spelling::encode);
         out.put_list(&self.keys, |key, out| {
             out.put([key.id, key.poster.0, key.audience].as_flattened());
             out.put(&key.wrap);
@@ -174,7 +176,24 @@ impl Page {
         }
     }
 
+    /// Reads the beginning of a reply, with as many parcels as have come whole.
+    pub(crate) fn decode_beginning(beginning: &[u8]) -> Option<Self> {
+        let from = &mut Reader::new(beginning.strip_prefix(&[0])?);
+        let (page, count) = Self::decode_head(from).ok()?;
+        Some(Self {
+            parcels: (0..count).map_while(|_| Listed::decode(from).ok()).collect(),
+            ..page
+        })
+    }
+
     fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        let (page, count) = Self::decode_head(from)?;
+        let parcels = (0..count).map(|_| Listed::decode(from)).collect::<Result<_, _>>()?;
+        Ok(Self { parcels, ..page })
+    }
+
+    /// All but the parcels, and how many of those follow.
+    fn decode_head(from: &mut Reader) -> Result<(Self, usize), Malformed> {
         let skipped = |from: &mut Reader| Ok::<_, Malformed>((from.array()?, from.number()?));
         let key = |from: &mut Reader| {
             let (id, poster) = (from.array()?, Key::decode(from)?);
@@ -185,18 +204,15 @@ impl Page {
                 wrap: from.array()?,
             })
         };
-        let listed = |from: &mut Reader| {
-            let (serial, key_index) = (from.number()?, from.number()?);
-            Ok::<_, Malformed>(Listed { serial, key_index, parcel: Parcel::decode(from)? })
-        };
         let most_keys = limits::PAGE_SLIPS + limits::PAGE_PARCELS;
-        Ok(Self {
+        let page = Self {
             cursor: Cursor::decode(from)?,
             is_restart: from.flag()?,
             has_lost: from.flag()?,
             has_lost_any: from.flag()?,
             has_more: from.flag()?,
             has_unnamed: from.flag()?,
+            has_yielded: from.flag()?,
             lost_through: from.number()?,
             exposed: from.number()?,
             now_s: from.number()?,
@@ -204,10 +220,21 @@ impl Page {
             room_bytes: from.number()?,
             is_crowded: from.flag()?,
             skipped: from.list(limits::SKIPPED_POSTERS, "a page", skipped)?,
-            audiences: from.list(most_keys, "a page", Audience::decode)?,
+            audiences: from.list(most_keys, "a page", Spelling::decode)?,
             keys: from.list(most_keys, "a page", key)?,
-            slips: from.list(limits::PAGE_SLIPS, "a page", listed)?,
-            parcels: from.list(limits::PAGE_PARCELS, "a page", listed)?,
+            slips: from.list(limits::PAGE_SLIPS, "a page", Listed::decode)?,
+            parcels: Vec::new(),
+        };
+        Ok((page, from.count(limits::PAGE_PARCELS, "a page")?))
+    }
+}
+
+impl Listed {
+    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            serial: from.number()?,
+            key_index: from.number()?,
+            parcel: Parcel::decode(from)?,
         })
     }
 }

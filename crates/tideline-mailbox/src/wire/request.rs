@@ -57,6 +57,18 @@ pub struct Collect {
     /// The caller's alarm when they last collected everything, if they want to hear of removals first. Under
     /// another alarm their peers are waiting for the page, so it has few bodies.
     pub known_alarm: Option<Alarm>,
+    /// Only those of urgent posts, and none if the known alarm is the latest. The page's cursor then means nothing.
+    pub is_urgent_only: bool,
+    /// The most bytes of bodies to send with their labels, besides those of urgent posts.
+    pub body_bytes: Option<u32>,
+    /// Only the first, since the caller just asks whether there are any.
+    pub is_peek: bool,
+    /// All of them with their bodies, but for those of urgent posts, if that is [not too much](limits::BACKLOG_PARCELS).
+    /// Otherwise none, and the page has more.
+    pub is_all_or_none: bool,
+    /// Whether the post that comes with this is of work which colleagues may be leaving too. It is then not stored
+    /// if those `posters` have left half as many bytes after the cursor.
+    pub yields: bool,
 }
 
 /// Names the place where the two parties to an invitation leave notes. Only they can work it out.
@@ -89,6 +101,8 @@ pub enum Request {
         mailbox: MailboxId,
         /// Of which parcels.
         serials: Vec<Serial>,
+        /// The hashes of those bodies, if the caller is not in their audience. Only someone who is can have told her.
+        hashes: Vec<[u8; 32]>,
     },
     /// Leaves a note in a slot, and sends the notes that are there.
     Slot {
@@ -127,16 +141,20 @@ impl Request {
                 out.put_list(&collect.removed, |hint, out| out.put(hint));
                 out.put(&collect.known_audience);
                 out.put_option(collect.known_alarm, |alarm, out| out.put(&alarm));
+                out.put_byte(collect.is_urgent_only.into());
+                out.put_option(collect.body_bytes, |bytes, out| out.put_number(bytes));
+                out.put(&[collect.is_peek, collect.is_all_or_none, collect.yields].map(u8::from));
             }
             Self::Slot { slot, note } => {
                 out.put_byte(2);
                 out.put(&slot.0);
                 out.put_bytes(note);
             }
-            Self::Fetch { mailbox, serials } => {
+            Self::Fetch { mailbox, serials, hashes } => {
                 out.put_byte(1);
                 out.put(&mailbox.0);
                 out.put_list(serials, |&serial, out| out.put_number(serial));
+                out.put_list(hashes, |hash, out| out.put(hash));
             }
         }
         frame
@@ -160,11 +178,17 @@ impl Request {
                     removed: from.list(limits::RECIPIENTS, "a list of posters", Reader::array)?,
                     known_audience: from.array()?,
                     known_alarm: from.option(Reader::array)?,
+                    is_urgent_only: from.flag()?,
+                    body_bytes: from.option(Reader::number)?,
+                    is_peek: from.flag()?,
+                    is_all_or_none: from.flag()?,
+                    yields: from.flag()?,
                 },
             },
             1 => Self::Fetch {
                 mailbox: MailboxId(from.array()?),
                 serials: from.list(limits::PAGE_PARCELS, "a fetch", Reader::number)?,
+                hashes: from.list(limits::PAGE_PARCELS, "a fetch", Reader::array)?,
             },
             2 => Self::Slot {
                 slot: SlotId(from.array()?),

@@ -41,7 +41,7 @@ pub(super) struct Call {
     pub id: CallId,
     pub packets: Vec<Vec<u8>>,
     me: Key,
-    /// What is shared with each colleague.
+    /// What is shared with each colleague, in the order of their keys.
     pairs: Arc<[(Key, Secret)]>,
     sought: HashMap<Tag, (Key, Secret)>,
     /// The call that was heard last, which may have more packets, and what each colleague would put in it.
@@ -49,11 +49,16 @@ pub(super) struct Call {
 }
 
 impl Call {
-    /// Makes a call by the holder of `seed`, at the cost of one key agreement for each colleague.
-    pub fn new(seed: &[u8; 32], circles: &[Circle], hour: u64) -> Self {
+    /// Makes a call by the holder of `seed`, at the cost of one key agreement for each colleague whom
+    /// their `last` call did not seek.
+    pub fn new(seed: &[u8; 32], circles: &[Circle], hour: u64, last: Option<&Self>) -> Self {
         let (own, id) = (SigningKey::from_bytes(seed), CallId { nonce: rand::random(), hour });
         let (me, scalar) = (own.verifying_key().to_bytes(), own.to_scalar_bytes());
+        let known = last.map_or(&[][..], |it| &it.pairs);
         let pair = |&key: &Key| {
+            if let Ok(index) = known.binary_search_by_key(&key, |&(key, _)| key) {
+                return Some(known[index]);
+            }
             let shared = agree(scalar, &key)?;
             Some((key, blake3::derive_key("tideline 5: the secret of two colleagues", &shared.0)))
         };
@@ -161,6 +166,7 @@ mod tests {
             &[by; 32],
             &[Circle { dossier: [9; 32], colleagues, introduction: Vec::new() }],
             HOUR,
+            None,
         )
     }
 

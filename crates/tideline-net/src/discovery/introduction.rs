@@ -53,7 +53,7 @@ impl Envelope {
 }
 
 /// The means to introduce oneself to everyone in one circle.
-pub(super) struct Introducer {
+struct Introducer {
     envelopes: Vec<Envelope>,
     parts: Vec<Vec<u8>>,
 }
@@ -73,6 +73,42 @@ impl Introducer {
             self.parts.split_at(self.parts.len().saturating_sub(limits::PARTS_PER_CALL));
         let parts = earlier.get(call % earlier.len().max(1)).into_iter().chain(last);
         parts.flat_map(|part| self.envelopes.iter().flat_map(|it| it.packet(part))).collect()
+    }
+}
+
+/// An introducer for each circle. Sealing one takes a key agreement for each colleague, so it is kept
+/// while its circle stays the same. But it must not be used on another network, where it would be recognised.
+#[derive(Default)]
+pub(super) struct Introducers {
+    sealed: Vec<(Circle, Introducer)>,
+    /// When the oldest was sealed.
+    hour: u64,
+}
+
+impl Introducers {
+    /// Keeps those of `circles`, and seals others for up to so many colleagues. Says whether none is left.
+    pub fn renew(&mut self, circles: &[Circle], hour: u64, mut most_colleagues: usize) -> bool {
+        let is_current = std::mem::replace(&mut self.hour, hour) == hour;
+        self.sealed.retain(|(circle, _)| is_current && circles.contains(circle));
+        let mut is_complete = true;
+        for circle in circles.iter().filter(|it| !it.introduction.is_empty()) {
+            if self.sealed.iter().any(|(sealed, _)| sealed == circle) {
+                continue;
+            }
+            match most_colleagues.checked_sub(circle.colleagues.len()) {
+                Some(rest) => {
+                    most_colleagues = rest;
+                    self.sealed.push((circle.clone(), Introducer::new(circle, hour)));
+                }
+                None => is_complete = false,
+            }
+        }
+        is_complete
+    }
+
+    /// What goes with the call of this number.
+    pub fn packets(&self, call: usize) -> impl Iterator<Item = Vec<u8>> {
+        self.sealed.iter().flat_map(move |(_, introducer)| introducer.packets(call))
     }
 }
 
@@ -141,6 +177,21 @@ mod tests {
             [None, None, None]
         );
         assert!(packets.iter().all(|packet| packet.len() == 1232));
+    }
+
+    #[test]
+    fn only_a_circle_that_has_changed_is_sealed_again() {
+        let mut introducers = Introducers::default();
+        assert!(!introducers.renew(&[circle(8, 1..=3), circle(9, 1..=4)], HOUR, 3));
+        assert!(introducers.renew(&[circle(8, 1..=3), circle(9, 1..=4)], HOUR, 4));
+        let circles = [circle(8, 1..=3), circle(9, 2..=4)];
+        assert!(!introducers.renew(&circles, HOUR, 0));
+        let readers = |introducers: &Introducers, name| {
+            introducers.packets(0).filter_map(|it| read(&it, &[name; 32], &circles, HOUR)).count()
+        };
+        assert_eq!([1, 4].map(|name| readers(&introducers, name)), [1, 0]);
+        assert!(introducers.renew(&circles, HOUR, 3));
+        assert_eq!([1, 2, 4].map(|name| readers(&introducers, name)), [1, 2, 1]);
     }
 
     #[test]

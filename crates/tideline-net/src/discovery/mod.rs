@@ -11,6 +11,7 @@ mod sockets;
 
 use std::{
     net::SocketAddr,
+    pin::pin,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -22,10 +23,10 @@ use tokio::{
 
 use self::{
     call::{Call, CallId, HeardCall},
-    introduction::Introducer,
+    introduction::Introducers,
     sockets::{Outlet, Packet, Sockets},
 };
-use crate::{Key, interfaces::Addresses, limits};
+use crate::{Key, beat, interfaces::Addresses, limits};
 
 /// Some people to look for, and the dossier that is shared with them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,7 +112,9 @@ struct Round {
     call: Call,
     /// The echoes that were sent to callers with other clocks, the latest last.
     echoes: Vec<Call>,
-    introducers: Vec<Introducer>,
+    introducers: Introducers,
+    /// When those that are missing are to be sealed.
+    sealing_due: Option<Instant>,
     /// What was last multicast: parts of the introductions, and then the packets of the call.
     packets: Vec<Vec<u8>>,
     /// The calls whose makers have been sent those, and this call itself.
@@ -121,63 +124,80 @@ struct Round {
 
 impl Search {
     async fn run(mut self) {
+        let mut last = None::<Round>;
         loop {
             let circles = self.sought.borrow_and_update().clone();
             self.own.mark_unchanged();
             let (addresses, sought) = (self.addresses(), circles.clone());
             let sockets = Sockets::open(&self.endpoint.bound_sockets());
             let seed = self.seed;
+            // Whatever else has ended a round may mean another network.
+            let has_stayed = |it: &Round| it.addresses == addresses && it.circles != circles;
+            let kept = last.as_mut().filter(|it| has_stayed(it));
+            let (mut introducers, due) = kept
+                .map(|it| (std::mem::take(&mut it.introducers), it.sealing_due))
+                .unwrap_or_default();
+            let last_call = last.take().map(|it| it.call);
             let prepare = move || {
-                let call = Call::new(&seed, &sought, hour());
-                (sought.iter().map(|it| Introducer::new(it, hour())).collect(), call)
+                let call = Call::new(&seed, &sought, hour(), last_call.as_ref());
+                (introducers.renew(&sought, hour(), limits::WRAPS_AT_ONCE), introducers, call)
             };
-            let Ok((introducers, call)) = spawn_blocking(prepare).await else { return };
+            let Ok((is_sealed, introducers, call)) = spawn_blocking(prepare).await else { return };
+            let sealing_due =
+                (!is_sealed).then(|| due.unwrap_or(Instant::now() + limits::WRAPS_DELAY));
             let (called_back, next_call_back) = (vec![call.id], Instant::now());
             let packets = Vec::new();
-            let round = Round {
+            let round = last.insert(Round {
                 addresses,
                 circles,
                 call,
                 echoes: Vec::new(),
                 introducers,
+                sealing_due,
                 packets,
                 called_back,
                 next_call_back,
-            };
+            });
             self.hold(round, sockets).await;
         }
     }
 
     /// Repeats a call and answers others, until it is time for a new call.
-    async fn hold(&mut self, mut round: Round, mut sockets: Sockets) {
+    async fn hold(&mut self, round: &mut Round, mut sockets: Sockets) {
         let (mut next_call, mut pause) = (Instant::now(), limits::CALL_PAUSE_SHORTEST);
-        let mut next_review = Instant::now() + limits::NETWORK_REVIEW;
         // Unlike `Instant`, the wall clock runs on while the lid is closed.
-        let (begun, mut reviewed) = (SystemTime::now(), SystemTime::now());
-        let age = |time: SystemTime| time.elapsed().unwrap_or(Duration::MAX);
+        let begun = SystemTime::now();
+        let age = || begun.elapsed().unwrap_or(Duration::MAX);
+        // iroh learns of a new address a moment after the system has told of it.
+        let next_review = async || match age() < limits::NETWORK_SETTLING {
+            true => sleep(limits::NETWORK_REVIEW).await,
+            false => _ = beat(1).await,
+        };
+        let mut review = pin!(next_review());
         loop {
             tokio::select! {
                 biased;
-                () = sleep_until(next_review) => {
-                    if age(reviewed) > limits::SLEEP_NOTICED
-                        || age(begun) > limits::CALL_LIFETIME
-                        || self.addresses() != round.addresses
-                        || self.own.has_changed().unwrap_or(false)
-                        || self.sought.has_changed().unwrap_or(false)
-                    {
+                Ok(()) = self.own.changed() => return,
+                Ok(()) = self.sought.changed() => return,
+                () = &mut review => {
+                    if age() > limits::CALL_LIFETIME || self.addresses() != round.addresses {
                         return;
                     }
-                    (reviewed, next_review) = (SystemTime::now(), Instant::now() + limits::NETWORK_REVIEW);
+                    review.set(next_review());
                 }
                 () = sleep_until(next_call) => {
-                    let parts = round.introducers.iter().flat_map(|it| it.packets(self.calls));
+                    let parts = round.introducers.packets(self.calls);
                     round.packets = parts.chain(round.call.packets.iter().cloned()).collect();
                     self.calls += 1;
                     sockets.multicast(&round.packets).await;
                     next_call = Instant::now() + pause;
                     pause = limits::CALL_PAUSE_LONGEST.min(pause * 2);
                 }
-                Some(packet) = sockets.arrivals.recv() => self.hear(&mut round, packet).await,
+                Some(packet) = sockets.arrivals.recv() => self.hear(round, packet).await,
+                () = sleep_until(round.sealing_due.unwrap_or(next_call)), if round.sealing_due.is_some() => {
+                    round.seal_the_rest().await;
+                    (next_call, pause) = (Instant::now(), limits::CALL_PAUSE_SHORTEST);
+                }
             }
         }
     }
@@ -212,6 +232,14 @@ impl Search {
 }
 
 impl Round {
+    async fn seal_the_rest(&mut self) {
+        let (mut introducers, circles) =
+            (std::mem::take(&mut self.introducers), self.circles.clone());
+        let seal = move || (introducers.renew(&circles, hour(), usize::MAX), introducers).1;
+        self.introducers = spawn_blocking(seal).await.unwrap_or_default();
+        self.sealing_due = None;
+    }
+
     /// What to send the maker of a call. It is the same whether or not the call was recognised.
     fn call_back(&mut self, heard: CallId) -> &[Vec<u8>] {
         let is_due = !self.called_back.contains(&heard) && !heard.echoes(self.call.id);

@@ -156,6 +156,8 @@ async fn read(listener: Option<UdpSocket>, by: Arc<Outlet>, arrived: mpsc::Sende
                 let bytes = buffer[..length].to_vec();
                 _ = arrived.send(Packet { bytes, from, by: by.clone() }).await;
             }
+            // Windows also fails for a packet that is too long or was refused, and anyone can send one.
+            Err(error) if cfg!(windows) && matches!(error.raw_os_error(), Some(10040 | 10054)) => {}
             Err(_) => tokio::time::sleep(limits::NETWORK_REVIEW).await,
         }
     }

@@ -1,19 +1,19 @@
 //! Opening a WebSocket to a hub, on which this peer proves its key and the hub proves its own.
 
-use std::{io, pin::Pin, sync::Arc};
+use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use futures_util::{Sink, Stream};
 use iroh::{RelayUrl, SecretKey, dns::DnsResolver};
 use iroh_relay::protos::relay::{ClientToRelayMsg, RelayToClientMsg};
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{
     Hub, StandIn,
     address::Kind,
     proxy::{Proxy, ProxyFault},
     relay_protocol,
-    tunnel::{self, FirstHop, Lessons},
+    tunnel::{self, FirstHop, Lessons, Tunnel},
 };
 use crate::{Cause, limits};
 
@@ -33,11 +33,24 @@ impl<T> RelayFrames for T where
 {
 }
 
+/// A connection on which the other side has proved who it is, and this one has yet to.
+pub(super) struct Doorway {
+    pub address: SocketAddr,
+    patience: Duration,
+    session: Session,
+}
+
+enum Session {
+    Hub(Box<TlsStream<Tunnel>>),
+    PlainRelay(Tunnel),
+}
+
 impl Hub {
     /// Connects as the holder of `secret`, with nothing but the relay's protocol on top. Peers leave
     /// this to their [`Endpoint`](crate::Endpoint); it is public for those who test or load a hub.
     pub async fn connect(&self, secret: &SecretKey) -> Result<RelayClient, Cause> {
-        self.enter(self.reach(&Lessons::default()).await?, secret).await
+        let doorway = self.approach(self.reach(&Lessons::default()).await?).await?;
+        Ok(self.enter(doorway, secret, Vec::new()).await?.0)
     }
 
     /// The proxy through which it is to be reached, if there is one.
@@ -50,7 +63,7 @@ impl Hub {
         self.proxy() != Ok(None)
     }
 
-    /// The first half of connecting.
+    /// The first step of connecting.
     pub(super) async fn reach(&self, lessons: &Lessons) -> Result<FirstHop, Cause> {
         let sockets = match &self.0 {
             Kind::Tideline { sockets, .. } => &sockets[..],
@@ -61,31 +74,49 @@ impl Hub {
         timeout(limits::HUB_CONNECT_TIMEOUT, opening).await.map_err(io::Error::from)?
     }
 
-    /// The second half.
-    pub(super) async fn enter(
-        &self,
-        hop: FirstHop,
-        secret: &SecretKey,
-    ) -> Result<RelayClient, Cause> {
-        let patience = limits::hub_handshake_patience(hop.round_trip);
-        timeout(patience, Box::pin(self.shake_hands(hop, secret))).await.map_err(io::Error::from)?
+    /// The second, at which a crowded hub keeps its callers waiting.
+    pub(super) async fn approach(&self, hop: FirstHop) -> Result<Doorway, Cause> {
+        let (address, patience) = (hop.address, limits::hub_handshake_patience(hop.round_trip));
+        let session = timeout(patience, Box::pin(self.secure(hop))).await;
+        Ok(Doorway { address, patience, session: session.map_err(io::Error::from)?? })
     }
 
-    async fn shake_hands(&self, hop: FirstHop, secret: &SecretKey) -> Result<RelayClient, Cause> {
+    async fn secure(&self, hop: FirstHop) -> Result<Session, Cause> {
         let (mut tls, url) = (self.tls()?, self.url()?);
-        let ordinary = TlsConnector::from(Arc::new(tls.clone()));
         let tunnel = hop.lead_to(&url).await?;
-        let Kind::Tideline { key, password, sockets } = &self.0 else {
-            let tunnel = tunnel::secure(tunnel, &url, &ordinary).await?;
-            return relay_protocol::enter_plain_relay(tunnel, &url, secret).await;
+        let Kind::Tideline { password, sockets, .. } = &self.0 else {
+            let ordinary = TlsConnector::from(Arc::new(tls));
+            return Ok(Session::PlainRelay(tunnel::secure(tunnel, &url, &ordinary).await?));
         };
         tls.enable_sni = false;
         tls.alpn_protocols = vec![b"http/1.1".into(), password.knock()];
-        let session =
-            TlsConnector::from(Arc::new(tls)).connect(sockets[0].ip().into(), tunnel).await?;
-        let (throwaway, stand_in) = StandIn::draw(secret, *key);
-        let token = password.token() + &stand_in.encode();
-        relay_protocol::enter_hub(session, &url, &throwaway, &token).await
+        let session = TlsConnector::from(Arc::new(tls)).connect(sockets[0].ip().into(), tunnel);
+        Ok(Session::Hub(Box::new(session.await?)))
+    }
+
+    /// The last, which has its own time, so that a hub's work on the second is not wasted. A hub is sent the `opening`
+    /// at once. Says whether it has a desk.
+    pub(super) async fn enter(
+        &self,
+        Doorway { patience, session, .. }: Doorway,
+        secret: &SecretKey,
+        opening: Vec<ClientToRelayMsg>,
+    ) -> Result<(RelayClient, bool), Cause> {
+        let url = self.url()?;
+        let entering = async {
+            match (session, &self.0) {
+                (Session::Hub(session), Kind::Tideline { key, password, .. }) => {
+                    let (throwaway, stand_in) = StandIn::draw(secret, *key);
+                    let token = password.token() + &stand_in.encode();
+                    relay_protocol::enter_hub(*session, &url, &throwaway, &token, opening).await
+                }
+                (Session::PlainRelay(tunnel), _) => {
+                    Ok((relay_protocol::enter_plain_relay(tunnel, &url, secret).await?, false))
+                }
+                (Session::Hub(_), Kind::Relay(_)) => Err("it is another hub's connection".into()),
+            }
+        };
+        timeout(patience, Box::pin(entering)).await.map_err(io::Error::from)?
     }
 
     /// What a proxy is asked for. Of a hub's sockets, only one with an IPv4 address will do.

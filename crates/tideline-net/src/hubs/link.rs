@@ -1,48 +1,39 @@
-//! The connection to one hub, which is made again whenever it fails, and who else is at that hub.
-//!
-//! A relay does not say who is connected to it, and a dial to someone who is not costs kilobytes and
-//! seconds. So on connecting, a peer holds a *roll call*: it sends one byte to each key that it seeks
-//! there, and those that are present send one back. The call also tells them that the caller has come.
+//! The connection to one hub, which is made again whenever it fails. It carries packets for other peers,
+//! [requests for the hub itself](super::errands), and [the roll](super::roll) of who else is there.
+
+mod upkeep;
 
 use std::{
     collections::BTreeSet,
-    convert::Infallible,
-    io,
-    pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
-use futures_util::{
-    SinkExt, StreamExt,
-    stream::{SplitSink, SplitStream},
-};
 use iroh::{PublicKey, SecretKey};
-use iroh_relay::protos::relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg};
+use iroh_relay::protos::relay::{ClientToRelayMsg, Datagrams};
 use tokio::{
     sync::{Notify, broadcast, mpsc},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::Instant,
 };
 
 use super::{
-    Hub, RelayClient,
+    Hub,
+    errands::Errands,
     introducing::Introducing,
     proxy::{ProxyFault, ProxyTrouble},
     screening::{Screen, could_be_quic},
     transport::{Arrival, HubId},
-    tunnel::{FirstHop, Lessons},
 };
-use crate::{Cause, Change, Key, discovery::introduction::is_introduction, limits};
+use crate::{
+    Change, Key,
+    desk::{CALL, HERE},
+    discovery::introduction::is_introduction,
+    limits,
+};
 
-/// No QUIC packet is as short as these three.
-const CALL: &[u8] = b"?";
+/// No QUIC packet is as short as these two.
 const ANSWER: &[u8] = b"!";
 const WHO_ARE_YOU: &[u8] = b"*";
-
-/// What pings carry, and the hub repeats.
-const FIRST_PING: [u8; 8] = [1; 8];
-const LATER_PING: [u8; 8] = [0; 8];
-const PING_AFTER_PAUSE: [u8; 8] = [2; 8];
 
 /// How things stand between this peer and a hub.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,11 +54,14 @@ pub(super) struct Link {
     secret: SecretKey,
     introducing: Introducing,
     roll: Mutex<Roll>,
+    pub errands: Arc<Errands>,
     outbox: mpsc::Sender<ClientToRelayMsg>,
     arrivals: mpsc::Sender<Arrival>,
     changes: broadcast::Sender<Change>,
     /// Says that `Roll::to_call` has grown.
     has_calls: Notify,
+    /// Says that `Roll::sought` has changed.
+    pub has_other_sought: Notify,
     /// Says that the network has changed, so that the connection is probably dead.
     pub has_moved: Notify,
     /// Says that this process has stood still for a moment, so that the connection may be dead.
@@ -86,6 +80,8 @@ struct Roll {
     sought: BTreeSet<Key>,
     /// Those of the sought who have been heard, and have not left since.
     present: BTreeSet<Key>,
+    /// Whether the hub has said who is here, on this connection.
+    is_told: bool,
     to_call: BTreeSet<Key>,
     screen: Screen,
 }
@@ -114,6 +110,8 @@ impl Link {
             secret,
             introducing,
             roll: Mutex::default(),
+            errands: Arc::default(),
+            has_other_sought: Notify::new(),
             outbox,
             arrivals,
             changes,
@@ -170,17 +168,67 @@ impl Link {
     }
 
     pub fn is_present(&self, key: &Key) -> bool {
-        self.roll().present.contains(key)
+        let roll = self.roll();
+        roll.state == HubState::Connected && roll.present.contains(key)
     }
 
-    /// Replaces the keys that are sought here, and calls the new ones.
+    /// Whether a key is sought here, and has not been heard. A stranger may always be there.
+    pub fn is_absent(&self, key: &Key) -> bool {
+        let roll = self.roll();
+        roll.sought.contains(key) && !roll.present.contains(key)
+    }
+
+    pub fn present(&self) -> Vec<Key> {
+        let roll = self.roll();
+        roll.present.iter().copied().filter(|_| roll.state == HubState::Connected).collect()
+    }
+
+    /// Replaces the keys that are sought here.
     pub fn seek(&self, keys: BTreeSet<Key>) {
         let roll = &mut *self.roll();
-        roll.to_call.extend(keys.difference(&roll.sought));
+        if roll.sought == keys {
+            return;
+        }
+        let new = keys.difference(&roll.sought).filter(|&&key| Some(key) != self.hub.key());
+        if new.clone().nth(limits::CALLED_AT_ONCE).is_none() {
+            roll.to_call.extend(new);
+        }
         roll.to_call.retain(|key| keys.contains(key));
         roll.present.retain(|key| keys.contains(key));
         roll.sought = keys;
         self.has_calls.notify_one();
+        self.has_other_sought.notify_one();
+    }
+
+    pub fn sought(&self) -> Vec<Key> {
+        self.roll().sought.iter().copied().collect()
+    }
+
+    pub fn awaits_roll(&self) -> bool {
+        let roll = self.roll();
+        !roll.is_told && !matches!(roll.state, HubState::Unreachable(_))
+    }
+
+    /// Whether nobody is known to be here but the hub's own mailboxes.
+    pub fn is_alone(&self) -> bool {
+        self.roll().present.iter().all(|&key| Some(key) == self.hub.key())
+    }
+
+    /// Calls those of some keys who are not known to be here.
+    pub fn call_absent<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let Roll { to_call, present, .. } = &mut *self.roll();
+        to_call.extend(keys.filter(|key| !present.contains(*key)));
+        self.has_calls.notify_one();
+    }
+
+    /// Takes the hub's word that some are here, and that some have gone.
+    pub fn note_presence(&self, here: &BTreeSet<Key>, gone: &BTreeSet<Key>) {
+        let Roll { sought, present, is_told, .. } = &mut *self.roll();
+        *is_told = true;
+        present.retain(|key| !gone.contains(key));
+        for &key in here.intersection(sought).filter(|&&key| present.insert(key)) {
+            _ = self.changes.send(Change::Arrived(key));
+        }
     }
 
     /// Takes a key for absent, if it is sought here, and asks whether it is.
@@ -202,197 +250,15 @@ impl Link {
         self.roll.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn stay_connected(self: Arc<Self>, mut outgoing: mpsc::Receiver<ClientToRelayMsg>) {
-        let (mut pause, mut lessons) = (limits::HUB_RETRY_SHORTEST, Lessons::default());
-        loop {
-            let attempt = async {
-                let began = Instant::now();
-                let Err(error) = self.attempt(&mut lessons, &mut outgoing).await;
-                error.downcast_ref().into_iter().for_each(|&it| self.note_proxy_fault(it));
-                self.enter(HubState::Unreachable(root_cause(&*error)));
-                // The pause counts from the start, so a link that had lasted is made again at once.
-                // Peers that lost a hub together must not all come back together.
-                sleep_until(began + pause.mul_f64(rand::random_range(0.5..1.0))).await;
-                began.elapsed() > limits::HUB_CONNECT_TIMEOUT
-            };
-            let is_fresh_start = tokio::select! {
-                has_lasted = attempt => has_lasted,
-                () = self.has_moved.notified() => {
-                    self.roll().proxy_trouble = None;
-                    self.enter(HubState::Connecting);
-                    lessons = Lessons::default();
-                    true
-                }
-            };
-            pause = match is_fresh_start {
-                true => limits::HUB_RETRY_SHORTEST,
-                false => limits::HUB_RETRY_LONGEST.min(2 * pause),
-            };
-        }
-    }
-
-    /// Makes one connection and uses it until it fails. If it stalls, its path may be dropping large packets,
-    /// so the next to that address has small segments. A hub that noticed the stall first has reset the connection.
-    async fn attempt(
-        &self,
-        lessons: &mut Lessons,
-        outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
-    ) -> Result<Infallible, Cause> {
-        let hop = self.reach(lessons).await.inspect_err(|_| lessons.note_outage())?;
-        self.roll().round_trip = hop.round_trip;
-        let (address, entered) = (hop.address, self.hub.enter(hop, &self.secret).await);
-        lessons.note_handshakes(address, entered.is_err());
-        let Err(error) = match entered {
-            Ok(client) => self.converse(client, outgoing).await,
-            Err(error) => Err(error),
-        };
-        let has_stalled =
-            causes(&*error).filter_map(|it| it.downcast_ref::<io::Error>()).any(is_stall);
-        lessons.note_ending(address, has_stalled);
-        Err(error)
-    }
-
-    async fn reach(&self, lessons: &Lessons) -> Result<FirstHop, Cause> {
-        let mut reaching = pin!(self.hub.reach(lessons));
-        let outcome = match timeout(limits::HUB_DOUBTED, &mut reaching).await {
-            Ok(outcome) => outcome,
-            Err(elapsed) => {
-                if self.hub.is_proxied() {
-                    self.note_proxy_fault(ProxyFault::Absent);
-                }
-                self.enter(HubState::Unreachable(io::Error::from(elapsed).to_string()));
-                self.roll().is_accepting = false;
-                reaching.await
-            }
-        };
-        self.roll()
-            .proxy_trouble
-            .take_if(|(it, _)| outcome.is_ok() && it.fault == ProxyFault::Absent);
-        self.roll().is_accepting = outcome.as_ref().is_ok_and(FirstHop::is_last);
-        outcome
-    }
-
     fn enter(&self, state: HubState) {
         let mut roll = self.roll();
         roll.present.clear();
+        roll.is_told = false;
         if roll.state != state {
             tracing::debug!(hub = self.hub.place(), ?state, "a hub's state changed");
             roll.state = state;
             _ = self.changes.send(Change::Hubs);
         }
-    }
-
-    async fn converse(
-        &self,
-        client: RelayClient,
-        outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
-    ) -> Result<Infallible, Cause> {
-        while outgoing.try_recv().is_ok() {}
-        self.roll().proxy_trouble = None;
-        self.enter(HubState::Connected);
-        let (sink, stream) = client.split();
-        let has_sent = Notify::new();
-        tokio::select! {
-            ending = self.read(stream, &has_sent) => ending,
-            ending = self.write(sink, outgoing, &has_sent) => ending,
-        }
-    }
-
-    async fn write(
-        &self,
-        mut sink: SplitSink<RelayClient, ClientToRelayMsg>,
-        outgoing: &mut mpsc::Receiver<ClientToRelayMsg>,
-        has_sent: &Notify,
-    ) -> Result<Infallible, Cause> {
-        // The first roll call is at once. Later ones make up for calls that a busy hub dropped.
-        let (mut next_review, mut pause) = (Instant::now(), Duration::ZERO);
-        let mut messages = Vec::new();
-        loop {
-            tokio::select! {
-                _ = outgoing.recv_many(&mut messages, limits::HUB_QUEUE) => {}
-                () = self.has_calls.notified() => {
-                    let keys = std::mem::take(&mut self.roll().to_call);
-                    messages.extend(keys.iter().filter_map(call_to));
-                }
-                () = sleep_until(next_review) => {
-                    let roll = &mut *self.roll();
-                    let is_alone = roll.present.iter().all(|&key| Some(key) == self.hub.key());
-                    if is_alone || pause.is_zero() || pause == limits::ROLL_CALL_PERIOD {
-                        roll.to_call = &roll.sought - &roll.present;
-                        self.has_calls.notify_one();
-                    }
-                    pause = (2 * pause).clamp(limits::ROLL_CALL_PAUSE_SHORTEST, limits::ROLL_CALL_PERIOD);
-                    next_review = Instant::now() + pause;
-                }
-            }
-            for message in messages.drain(..) {
-                if matches!(message, ClientToRelayMsg::Datagrams { .. }) {
-                    has_sent.notify_one();
-                }
-                sink.feed(message).await?;
-            }
-            sink.flush().await?;
-        }
-    }
-
-    /// Reads until the hub closes the connection or falls silent. A hub is pinged after a long quiet,
-    /// or after a short one if packets have been sent, so a dead one is noticed when that matters.
-    async fn read(
-        &self,
-        mut stream: SplitStream<RelayClient>,
-        has_sent: &Notify,
-    ) -> Result<Infallible, Cause> {
-        // The first ping measures the round trip, so that a slow line is given more time.
-        let (began, mut round_trip) = (Instant::now(), limits::HUB_CONNECT_TIMEOUT);
-        self.ping(FIRST_PING);
-        // After a pause, what is read may have come before it. Only the answer to a new ping ends the doubt.
-        let mut is_doubted = false;
-        loop {
-            let silence = async {
-                if is_doubted {
-                    return sleep(limits::hub_ping_patience_after_pause(round_trip)).await;
-                }
-                if timeout(limits::HUB_QUIET_IDLE, has_sent.notified()).await.is_ok() {
-                    sleep(limits::HUB_QUIET_BUSY).await;
-                }
-                self.ping(LATER_PING);
-                sleep(limits::hub_ping_patience(round_trip)).await;
-            };
-            let message = tokio::select! {
-                biased;
-                message = stream.next() => Some(message),
-                () = self.has_paused.notified() => None,
-                () = silence => {
-                    return Err(io::Error::new(io::ErrorKind::TimedOut, "it stopped answering").into());
-                }
-            };
-            let Some(message) = message else {
-                self.ping(PING_AFTER_PAUSE);
-                is_doubted = true;
-                continue;
-            };
-            match message.ok_or_else(|| io::Error::from(io::ErrorKind::ConnectionAborted))?? {
-                RelayToClientMsg::Datagrams { remote_endpoint_id: from, datagrams } => {
-                    self.hear(from, datagrams).await;
-                }
-                RelayToClientMsg::EndpointGone(key) => {
-                    _ = self.roll().present.remove(key.as_bytes())
-                }
-                RelayToClientMsg::Ping(data) => {
-                    _ = self.outbox.try_send(ClientToRelayMsg::Pong(data))
-                }
-                RelayToClientMsg::Pong(FIRST_PING) => {
-                    round_trip = began.elapsed();
-                    self.roll().round_trip = round_trip;
-                }
-                RelayToClientMsg::Pong(PING_AFTER_PAUSE) => is_doubted = false,
-                _ => {}
-            }
-        }
-    }
-
-    fn ping(&self, data: [u8; 8]) {
-        _ = self.outbox.try_send(ClientToRelayMsg::Ping(data));
     }
 
     async fn hear(&self, from: PublicKey, datagrams: Datagrams) {
@@ -410,7 +276,7 @@ impl Link {
             }
             return;
         }
-        let is_call = contents == CALL;
+        let is_call = contents == CALL || contents == HERE;
         let has_arrived = {
             let mut roll = self.roll();
             let is_heeded = roll.heeds(key, is_call || contents == WHO_ARE_YOU);
@@ -443,21 +309,13 @@ impl Link {
     }
 }
 
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.errands.refer_all();
+    }
+}
+
 fn call_to(key: &Key) -> Option<ClientToRelayMsg> {
     let dst_endpoint_id = PublicKey::from_bytes(key).ok()?;
     Some(ClientToRelayMsg::Datagrams { dst_endpoint_id, datagrams: CALL.into() })
-}
-
-fn is_stall(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::ConnectionReset)
-}
-
-type Error = dyn std::error::Error + 'static;
-
-fn causes(error: &Error) -> impl Iterator<Item = &Error> {
-    std::iter::successors(Some(error), |error| error.source())
-}
-
-fn root_cause(error: &Error) -> String {
-    causes(error).last().unwrap_or(error).to_string()
 }

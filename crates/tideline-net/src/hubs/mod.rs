@@ -9,16 +9,20 @@ mod address;
 mod connect;
 mod detours;
 mod echoes;
+mod errands;
 mod fallback;
+mod head_start;
 mod holding;
 mod introducing;
 mod leaving;
 mod link;
+mod lone;
 mod mask;
 mod passage;
 mod proxy;
 mod punching;
 mod relay_protocol;
+mod roll;
 mod screening;
 mod stand_in;
 mod transport;
@@ -36,7 +40,9 @@ pub(crate) use connect::system_resolver;
 pub use connect::{RelayClient, RelayFrames};
 pub(crate) use detours::{Detours, is_stuck};
 use echoes::Echoes;
+pub use errands::{Errand, Unserved};
 pub(crate) use fallback::close_on_fallback;
+use head_start::HeadStarts;
 use holding::{Hold, Holding};
 use introducing::Introducing;
 use iroh::{
@@ -46,7 +52,9 @@ use iroh::{
 use leaving::Leaving;
 pub use link::HubState;
 use link::Link;
+pub use lone::LoneLink;
 pub use proxy::{ProxyFault, ProxyTrouble};
+pub use relay_protocol::read_head;
 pub use stand_in::StandIn;
 use tokio::{
     runtime::Handle,
@@ -56,7 +64,7 @@ use tokio::{
 pub(crate) use transport::HubId;
 use transport::{Arrival, Links};
 
-use crate::{Change, Circle, Introduction, Key, aliases::Remote, limits};
+use crate::{Change, Circle, Introduction, Key, aliases::Remote, desk::Lane, limits};
 
 /// The hubs that one endpoint uses.
 #[derive(Debug)]
@@ -65,12 +73,13 @@ pub(crate) struct Hubs {
     /// Hubs can be set from any thread.
     runtime: Handle,
     links: watch::Sender<Links>,
-    /// Each link's task, which stops when it is dropped.
-    tasks: Mutex<BTreeMap<HubId, JoinSet<()>>>,
+    /// Each link's task, which stops when it is dropped. This is `None` once closed.
+    tasks: Mutex<Option<BTreeMap<HubId, JoinSet<()>>>>,
     connected: watch::Sender<BTreeSet<Hub>>,
     pub detours: Detours,
     /// Why a proxy was first passed over, if one has been.
     pub first_passed_over: OnceLock<ProxyTrouble>,
+    pub head_starts: HeadStarts,
     echoes: Echoes,
     leaving: Leaving,
     holding: Holding,
@@ -92,10 +101,12 @@ impl Hubs {
         let (links, connected) = (watch::Sender::default(), watch::Sender::default());
         let (leaving, holding) = (Leaving::default(), Holding::default());
         let (echoes, detours) = (Echoes::default(), Detours::new(links.subscribe()));
+        let head_starts = HeadStarts::default();
         let transport = transport::new(
             links.subscribe(),
             leaving.clone(),
             echoes.clone(),
+            head_starts.clone(),
             unread,
             holding.clone(),
         );
@@ -103,7 +114,7 @@ impl Hubs {
             .add_custom_transport(transport)
             .path_selector(Arc::new(punching::PreferDirect))
             .ca_tls_config(trust::trusting(connected.subscribe()));
-        let (runtime, tasks) = (Handle::current(), Mutex::default());
+        let (runtime, tasks) = (Handle::current(), Mutex::new(Some(BTreeMap::new())));
         let (circles, shown_to) = watch::channel(Vec::new());
         let (heard, introductions) = mpsc::channel(limits::WAITING_CALLS);
         let hubs = Self {
@@ -114,6 +125,7 @@ impl Hubs {
             connected,
             detours,
             first_passed_over: OnceLock::new(),
+            head_starts,
             echoes,
             leaving,
             holding,
@@ -157,6 +169,7 @@ impl Hubs {
     /// Connects to these hubs and no others, and seeks the given keys at each.
     pub fn set(&self, wanted: BTreeMap<Hub, BTreeSet<Key>>) {
         let mut tasks = self.tasks.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(tasks) = &mut *tasks else { return };
         let mut links = Links::new();
         for (hub, keys) in wanted {
             let id = HubId::of(&hub);
@@ -184,6 +197,14 @@ impl Hubs {
         }
     }
 
+    /// Leaves every hub for good.
+    pub fn close(&self) {
+        self.tasks.lock().unwrap_or_else(PoisonError::into_inner).take();
+        if !self.links.send_replace(Links::new()).is_empty() {
+            _ = self.changes.send(Change::Hubs);
+        }
+    }
+
     pub fn set_circles(&self, circles: Vec<Circle>) {
         self.circles.send_replace(circles);
     }
@@ -196,12 +217,24 @@ impl Hubs {
         self.links.borrow().values().map(|link| (link.hub.clone(), link.state())).collect()
     }
 
+    pub fn ask(&self, hub: &Hub, lane: Lane, request: bytes::Bytes) -> Option<Errand> {
+        Some(self.link_to(hub)?.errands.begin(lane, request))
+    }
+
+    pub fn awaits_roll(&self, hub: &Hub) -> bool {
+        self.link_to(hub).is_some_and(|link| link.awaits_roll())
+    }
+
     pub fn is_accepting(&self, hub: &Hub) -> bool {
-        self.links.borrow().values().any(|link| link.hub == *hub && link.is_accepting())
+        self.link_to(hub).is_some_and(|link| link.is_accepting())
     }
 
     pub fn proxy_trouble(&self, hub: &Hub) -> Option<ProxyTrouble> {
-        self.links.borrow().get(&HubId::of(hub))?.proxy_trouble()
+        self.link_to(hub)?.proxy_trouble()
+    }
+
+    fn link_to(&self, hub: &Hub) -> Option<Arc<Link>> {
+        self.links.borrow().values().find(|link| link.hub == *hub).cloned()
     }
 
     /// Waits until a hub may be sent packets directly, as it may at once unless it has a proxy.
@@ -219,6 +252,10 @@ impl Hubs {
 
     pub fn is_present(&self, key: &Key) -> bool {
         self.links.borrow().values().any(|link| link.is_present(key))
+    }
+
+    pub fn present(&self) -> Vec<Key> {
+        self.links.borrow().values().flat_map(|link| link.present()).collect()
     }
 
     /// A route through each hub at which a peer is present.
@@ -266,6 +303,7 @@ impl Hubs {
     /// Connects to every hub afresh, as the network has changed.
     pub fn reconnect(&self) {
         self.detours.end_all();
+        self.head_starts.learn(None);
         self.links.borrow().values().for_each(|link| link.has_moved.notify_one());
     }
 }

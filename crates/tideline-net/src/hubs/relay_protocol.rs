@@ -3,7 +3,10 @@
 
 use std::{future::ready, io, num::NonZeroU16};
 
-use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use base64::{
+    Engine,
+    engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD},
+};
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt, TryStreamExt};
 use iroh::{PublicKey, SecretKey};
@@ -14,31 +17,64 @@ use iroh_relay::{
         relay::{ClientToRelayMsg, Datagrams, RelayToClientMsg},
     },
 };
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::client::TlsStream;
 use tokio_websockets::{ClientBuilder, Config, Limits, Message, WebSocketStream};
 use url::Url;
 
-use super::{RelayClient, mask::Mask, tunnel::Tunnel};
-use crate::{Cause, limits};
+use super::{
+    RelayClient,
+    mask::Mask,
+    tunnel::{Duplex, Tunnel},
+};
+use crate::{Cause, PROTOCOL, desk, limits};
 
-/// Becomes a hub's client. The key signs a secret of the TLS session, so its proof is good nowhere else.
+/// Becomes a hub's client, and says whether that has a desk of our protocol. The key signs a secret of the TLS session, so its
+/// proof is good nowhere else. The `opening` follows the request at once, which saves a round trip: the hub has
+/// proved its key, and nothing between can read either.
 pub(super) async fn enter_hub(
-    session: TlsStream<Tunnel>,
+    mut session: TlsStream<Tunnel>,
     url: &Url,
     secret: &SecretKey,
     token: &str,
-) -> Result<RelayClient, Cause> {
+    opening: Vec<ClientToRelayMsg>,
+) -> Result<(RelayClient, bool), Cause> {
     let (key, (_, tls)) = (*secret.public().as_bytes(), session.get_ref());
     let exported = tls.export_keying_material([0; 32], b"iroh-relay handshake v1", Some(&key))?;
     let (message, suffix) = exported.split_at(16);
     let signature = secret.sign(message).to_bytes();
     let proof = [&key[..], &[signature.len() as u8], &signature, suffix].concat();
-    let request = request_for(url)?
-        .add_header("authorization".parse()?, format!("Bearer {token}").parse()?)?
-        .add_header(CLIENT_AUTH_HEADER, URL_SAFE_NO_PAD.encode(proof).parse()?)?;
-    let (mut socket, _) = request.connect_on(Box::new(session) as Tunnel).await?;
+    let (proof, nonce) =
+        (URL_SAFE_NO_PAD.encode(proof), STANDARD.encode(rand::random::<[u8; 16]>()));
+    let (host, versions) = (url.authority(), ProtocolVersion::all_as_header_value());
+    let desk = format!("{}: {PROTOCOL}\r\n", desk::HEADER);
+    let request = format!(
+        "GET {RELAY_PATH} HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Key: {nonce}\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: {}\r\n\
+         Authorization: Bearer {token}\r\n{CLIENT_AUTH_HEADER}: {proof}\r\n{desk}\r\n",
+        versions.to_str()?
+    );
+    session.write_all(request.as_bytes()).await?;
+    let mut socket = request_for(url)?.take_over(session);
+    for message in opening.into_iter().filter_map(|it| encode(None, it)) {
+        socket.feed(message).await?;
+    }
+    socket.flush().await?;
+    let response = read_head(socket.get_mut(), limits::HUB_RESPONSE_BYTES).await?;
+    response.starts_with("HTTP/1.1 101").then_some(()).ok_or("it does not admit this key")?;
     expect(&mut socket, FrameType::ServerConfirmsAuth).await?;
-    Ok(framed(socket, None))
+    Ok((framed(socket, None), response.contains(&desk)))
+}
+
+/// Reads the head of an HTTP message, and nothing beyond it.
+pub async fn read_head(stream: impl AsyncBufRead + Unpin, most_bytes: u64) -> io::Result<String> {
+    let (mut stream, mut head) = (stream.take(most_bytes), String::new());
+    while !head.ends_with("\r\n\r\n") {
+        if stream.read_line(&mut head).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(head)
 }
 
 /// Connects as the holder of `secret` to the plain relay at `url`, to which `tunnel` leads.
@@ -70,7 +106,7 @@ fn request_for(url: &Url) -> Result<ClientBuilder<'static>, Cause> {
         .limits(Limits::default().max_payload_len(Some(limits::RELAY_FRAME_BYTES))))
 }
 
-fn framed(socket: WebSocketStream<Tunnel>, mask: Option<Mask>) -> RelayClient {
+fn framed(socket: WebSocketStream<impl Duplex + 'static>, mask: Option<Mask>) -> RelayClient {
     let frames = (socket.map_err(io::Error::other))
         .try_filter_map(move |message| ready(Ok(decode(mask.as_ref(), message))))
         .sink_map_err(io::Error::other);
@@ -80,7 +116,10 @@ fn framed(socket: WebSocketStream<Tunnel>, mask: Option<Mask>) -> RelayClient {
 }
 
 /// What follows the type of the next frame, which must be this one.
-async fn expect(socket: &mut WebSocketStream<Tunnel>, kind: FrameType) -> Result<Vec<u8>, Cause> {
+async fn expect(
+    socket: &mut WebSocketStream<impl Duplex>,
+    kind: FrameType,
+) -> Result<Vec<u8>, Cause> {
     let message = socket.next().await.ok_or("it hung up")??;
     match &message.as_payload()[..] {
         [first, rest @ ..] if *first == kind as u8 => Ok(rest.into()),
@@ -119,6 +158,7 @@ fn encode(mask: Option<&Mask>, message: ClientToRelayMsg) -> Option<Message> {
 fn decode(mask: Option<&Mask>, message: Message) -> Option<RelayToClientMsg> {
     let peer = |shown: &[u8; 32]| match mask {
         Some(mask) => mask.take_off(shown),
+        None if shown == desk::key().as_bytes() => Some(desk::key()),
         None => PublicKey::from_bytes(shown).ok(),
     };
     let (&kind, rest) = message.as_payload().split_first().filter(|_| message.is_binary())?;

@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use super::{
     Hub,
     echoes::Echoes,
+    head_start::HeadStarts,
     holding::{Holding, Packet},
     is_handshake,
     leaving::Leaving,
@@ -59,11 +60,12 @@ pub(super) fn new(
     links: watch::Receiver<Links>,
     leaving: Leaving,
     echoes: Echoes,
+    head_starts: HeadStarts,
     arrivals: mpsc::Receiver<Arrival>,
     holding: Holding,
 ) -> Arc<dyn CustomTransport> {
     custom_transport::new(
-        Sender { links, leaving, echoes },
+        Sender { links, leaving, echoes, head_starts },
         Reader { arrivals, unread: None, holding },
         None,
     )
@@ -74,6 +76,7 @@ struct Sender {
     links: watch::Receiver<Links>,
     leaving: Leaving,
     echoes: Echoes,
+    head_starts: HeadStarts,
 }
 
 impl Outlet for Sender {
@@ -89,6 +92,8 @@ impl Outlet for Sender {
         if let Remote::AtHub(hub, peer) = to
             && self.leaving.lets_pass(peer, transmit.contents)
             && let Some(link) = self.links.borrow().get(&hub)
+            // iroh sends a handshake by every route that has ever led to its peer.
+            && !(is_handshake(transmit.contents) && (link.is_absent(&peer) || self.head_starts.apply_to(peer)))
             && let Ok(peer) = PublicKey::from_bytes(&peer)
         {
             let segment_size = transmit.segment_size.and_then(|it| NonZeroU16::new(it as u16));

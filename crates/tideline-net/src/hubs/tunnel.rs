@@ -158,8 +158,9 @@ async fn dial(mut addresses: Vec<SocketAddr>, lessons: &Lessons) -> Result<Diall
                     false => limits::RELAY_RETRY_STAGGER,
                 };
         }
+        // On a busy machine both are ready, and another try would only be one more caller for the hub.
         tokio::select! {
-            () = sleep_until(next_at) => {}
+            biased;
             Some((address, outcome)) = tries.next() => {
                 hopeful.retain(|&it| it != address);
                 if outcome.is_ok() || hopeful.is_empty() {
@@ -169,6 +170,7 @@ async fn dial(mut addresses: Vec<SocketAddr>, lessons: &Lessons) -> Result<Diall
                     next_at = Instant::now();
                 }
             }
+            () = sleep_until(next_at) => {}
         }
     }
 }

@@ -25,6 +25,19 @@ async fn each_side_learns_the_key_and_address_of_the_other() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_endpoint_that_is_closed_links_to_no_hub_again() -> Result<()> {
+    let (ana, hub) = (Endpoint::bind(loopback(1)).await?, "http://127.0.0.1:9/".parse::<Hub>()?);
+    let hubs_in_use = || {
+        ana.set_hubs([(hub.clone(), [].into())].into());
+        ana.hubs().len()
+    };
+    assert_eq!(hubs_in_use(), 1);
+    ana.close().await;
+    assert_eq!(hubs_in_use(), 0);
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_key_is_the_one_that_signs_operations() -> Result<()> {
     let signer = ed25519_zebra::SigningKey::from([1; 32]);
     let key: [u8; 32] = ed25519_zebra::VerificationKey::from(&signer).into();

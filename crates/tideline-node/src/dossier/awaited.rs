@@ -203,7 +203,8 @@ impl OpenDossier {
         self.dossier().graph().end().0 > 0
     }
 
-    fn is_missing(&self, name: &Name) -> bool {
+    /// Whether an operation is neither loaded nor set aside.
+    pub fn is_missing(&self, name: &Name) -> bool {
         !self.replica.holds(name)
     }
 }

@@ -1,10 +1,29 @@
 //! Whether the first copy is all here, and working with half of one.
 
-use tideline_core::{codec::Reader, graph::Name};
+use tideline_core::{Dossier, OpId, codec::Reader, graph::Name};
 use tideline_store::record;
+use tokio::time::timeout;
 
 use super::open::OpenDossier;
-use crate::Error;
+use crate::{Error, Peer, limits};
+
+impl Peer {
+    /// Gives a first copy time to be completed, for as long as anyone is connected. A colleague's word that it is whole
+    /// follows the last pack, so the user can see everything before she may sign.
+    /// Returns the copy as it was before the wait, unless that was complete.
+    pub async fn await_completion(&self, id: OpId) -> Option<Dossier> {
+        if self.state().summary(id).is_some_and(|it| it.complete) {
+            return None;
+        }
+        let half = self.with(id, |open| (!open.is_complete()).then(|| open.dossier().clone()));
+        let half = half.await.ok()??;
+        let is_over = |open: &mut OpenDossier| {
+            (open.is_complete() || open.replica.peers().next().is_none()).then_some(())
+        };
+        _ = timeout(limits::COMPLETION_PATIENCE, self.until(id, is_over)).await;
+        Some(half)
+    }
+}
 
 impl OpenDossier {
     /// Declares the first copy complete, because a whole bundle has been imported.

@@ -269,10 +269,7 @@ impl DamageRecords {
             (self.serial, self.is_kept_twice) = (self.serial.saturating_add(1), false);
             let mut bytes = inventory.encode();
             bytes.put_number(self.serial);
-            // One copy that cannot be written must not keep the other old.
-            let [first, second] =
-                INVENTORIES.map(|name| write_inventory(&self.records, name, &bytes));
-            first.and(second)?;
+            write_inventories(&self.records, &bytes)?;
             self.is_kept_twice = true;
         }
         self.note_bars(replica.lacks_removal() || !replica.lost_removals().is_empty())?;
@@ -294,14 +291,19 @@ impl DamageRecords {
     }
 }
 
-/// Saves one copy with room to grow, so that on a full disk the next can be written over it.
-fn write_inventory(records: &Records, name: Record, bytes: &[u8]) -> Result<(), Error> {
+/// Saves each copy with room to grow, so that on a full disk the next can be written over it. One that cannot be
+/// written does not keep the other old.
+fn write_inventories(records: &Records, bytes: &[u8]) -> Result<(), Error> {
     let mut padded = [bytes, &[0; limits::INVENTORY_RESERVE_BYTES]].concat();
-    records.put(name, &padded).or_else(|error| {
+    let [first, second] = records.put_both(INVENTORIES.map(|name| (name, &padded[..])));
+    // A power cut can tear this, so it is done to one at a time.
+    let mut overwrite = |name, error| {
         let old = records.get(name).ok().flatten().filter(|old| old.len() >= bytes.len());
         padded.resize(old.ok_or(error)?.len(), 0);
         records.overwrite(name, &padded)
-    })
+    };
+    let first = first.or_else(|error| overwrite(INVENTORIES[0], error));
+    first.and(second.or_else(|error| overwrite(INVENTORIES[1], error)))
 }
 
 /// The latest inventory of a dossier that is not open, unless that one is lost.

@@ -110,7 +110,7 @@ pub(super) fn shows_in(dossier: &Dossier) -> bool {
 
 /// The notices whose authors have lost them, and have said so or signed others in their place, once the history
 /// gives everyone the same standing without them. They are held for ever, and nothing more will come of them.
-fn redone_notices(dossier: &Dossier) -> BTreeSet<OpId> {
+pub fn redone_notices(dossier: &Dossier) -> BTreeSet<OpId> {
     let (permissions, mut redone) = (dossier.permissions(), BTreeSet::new());
     if permissions.notice_entries().next().is_none() || permissions.unsettled().next().is_some() {
         return redone;

@@ -50,10 +50,7 @@ impl Leases {
         operations: u32,
         ask_for_room: impl FnOnce(),
     ) -> Option<Lease> {
-        if self.granted().get(&id).is_some_and(|since| since.elapsed() < limits::IDLE) {
-            return None;
-        }
-        let operations = operations.min(limits::LEASED_OPERATIONS / 2);
+        let operations = self.charge(id, operations)?;
         let room = match self.room.clone().try_acquire_many_owned(operations) {
             Ok(room) => room,
             Err(_) => {
@@ -63,9 +60,25 @@ impl Leases {
                 timeout(limits::LEASE_PATIENCE, room).await.ok()?.ok()?
             }
         };
+        Some(self.grant(id, room))
+    }
+
+    /// The same for a dossier that cannot wait. It opens with no lease if there is no room.
+    pub fn take_if_free(&self, id: OpId, operations: u32) -> Option<Lease> {
+        let room = self.room.clone().try_acquire_many_owned(self.charge(id, operations)?);
+        Some(self.grant(id, room.ok()?))
+    }
+
+    /// How much room a dossier takes, unless it is needed again soon after closing.
+    fn charge(&self, id: OpId, operations: u32) -> Option<u32> {
+        let is_back = self.granted().get(&id).is_some_and(|since| since.elapsed() < limits::IDLE);
+        (!is_back).then_some(operations.min(limits::LEASED_OPERATIONS / 2))
+    }
+
+    fn grant(&self, id: OpId, room: OwnedSemaphorePermit) -> Lease {
         let since = Instant::now();
         self.granted().insert(id, since);
-        Some(Lease { since, waiting: self.waiting.clone(), _room: room })
+        Lease { since, waiting: self.waiting.clone(), _room: room }
     }
 
     fn granted(&self) -> MutexGuard<'_, BTreeMap<OpId, Instant>> {

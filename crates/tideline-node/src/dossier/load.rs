@@ -25,9 +25,7 @@ impl OpenDossier {
             let damage = log.load(|position, block| loader.block(position, block));
             damage.map(|damage| (loader, damage))
         };
-        let snapshot = records.get(record::SNAPSHOT).ok().flatten().unwrap_or_default();
-        let loader = Loader::from_snapshot(id, snapshot);
-        let (mut loader, mut damage) = read(loader)?;
+        let (mut loader, mut damage) = read(super::snapshot_file::loader(&peer, id, &records))?;
         if loader.is_misled() {
             drop(loader);
             (loader, damage) = read(Loader::new(id))?;
@@ -41,8 +39,9 @@ impl OpenDossier {
         let is_whole_by_records =
             !records.contains(record::INCOMPLETE)? && !damage_records.inventory().is_incomplete();
         let is_complete = is_whole_by_records && (is_half_copy || !peer.home().is_partial(&id.0));
+        let disk = LogDisk::new(log, peer.key());
         let mut replica =
-            Replica::new(peer.signer().clone(), loader, LogDisk::new(log), is_complete, peer.now());
+            Replica::new(peer.signer().clone(), loader, disk, is_complete, peer.now());
         let was_listening = replica.must_listen();
         replica.share_notice_budget(peer.0.notice_budget.clone());
         replica.mind(EarlierCopies {
@@ -100,11 +99,13 @@ impl OpenDossier {
         let mut open = Self {
             peer,
             was_damaged: replica.is_damaged(),
+            survey_covers: replica.dossier().surveyed_operations(),
             replica,
             send_queues: BTreeMap::new(),
             sender: Sender::default(),
             events: broadcast::Sender::new(limits::EVENTS),
             snapshot_covers,
+            has_spent_pages: false,
             last_snapshot: Instant::now(),
             snapshot_writer: None,
             notice_records,

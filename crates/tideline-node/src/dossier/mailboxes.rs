@@ -1,16 +1,18 @@
 //! An open dossier's knowledge of its mailboxes, and the part of a visit that runs on its thread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use tideline_core::{Key, Op, Role, graph::Cut};
 use tideline_mailbox::{
-    Mailbox, Opened, Reach, Receipt, Shortfall, Step, Uncollected, Visit, VisitError,
+    Backlog, Bookmark, Forerunners, Mailbox, Opened, Reach, Receipt, Shortfall, Step, Uncollected,
+    Visit, VisitError,
 };
 use tideline_net::Hub;
 use tideline_store::{Records, record};
 use tideline_sync::{Access, Replica};
 
 use super::{
+    arrivals::Arrivals,
     disk::LogDisk,
     former_hubs::HubsInUse,
     known_hubs::{KnownHubs, Listing, VisitedHub, hubs_on_ticket, is_guest},
@@ -38,7 +40,10 @@ pub struct Deposit {
 
 /// The mailboxes that have been read from their records, by the key of their hub.
 #[derive(Default)]
-pub(crate) struct Mailboxes(BTreeMap<Key, Mailbox>);
+pub(crate) struct Mailboxes {
+    by_hub: BTreeMap<Key, Mailbox>,
+    arrivals: Arrivals,
+}
 
 impl Mailboxes {
     pub(super) fn get(
@@ -47,16 +52,18 @@ impl Mailboxes {
         records: &Records,
         replica: &Replica<LogDisk>,
     ) -> &mut Mailbox {
-        self.0.entry(hub).or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
+        self.by_hub
+            .entry(hub)
+            .or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
     }
 
     pub(super) fn loaded(&mut self) -> impl Iterator<Item = &mut Mailbox> {
-        self.0.values_mut()
+        self.by_hub.values_mut()
     }
 
     /// Has the next visit to each ask for what the disk has just been found to have lost.
     pub(super) fn note_damage(&mut self) {
-        self.0.values_mut().for_each(Mailbox::note_damage);
+        self.by_hub.values_mut().for_each(Mailbox::note_damage);
     }
 }
 
@@ -99,20 +106,30 @@ impl OpenDossier {
         for hub in self.peer.visited_hubs(self.dossier().id()).iter().filter_map(Hub::key) {
             self.mailboxes.get(Key(hub), &records, &self.replica);
         }
-        self.mailboxes.0.values().for_each(|it| it.add_spread(&self.replica, &mut all));
+        self.mailboxes.by_hub.values().for_each(|it| it.add_spread(&self.replica, &mut all));
         all
     }
 
     /// What is waiting at each of the dossier's hubs that has a mailbox.
     pub fn deposits(&mut self) -> Vec<Deposit> {
+        self.deposits_given(None)
+    }
+
+    /// The same, to report on a [round of visits](crate::Peer::visit_hubs) that `began` then. A hub that was heard
+    /// in it is believed, even if its link has dropped since.
+    pub fn deposits_of_round(&mut self, began: Instant) -> Vec<Deposit> {
+        self.deposits_given(Some(began))
+    }
+
+    fn deposits_given(&mut self, round: Option<Instant>) -> Vec<Deposit> {
         let (id, records) = (self.dossier().id(), self.records());
         let keyed = |hub: Hub| Some((Key(hub.key()?), hub));
         let hubs = Vec::from_iter(self.peer.visited_hubs(id).into_iter().filter_map(keyed));
         hubs.iter().for_each(|&(key, _)| _ = self.mailboxes.get(key, &records, &self.replica));
         let view = self.dossier().now();
         let visited = Vec::from_iter(hubs.iter().map(|&(key, ref hub)| {
-            let mailbox = &self.mailboxes.0[&key];
-            let is_current = self.peer.is_visit_current(id, hub);
+            let mailbox = &self.mailboxes.by_hub[&key];
+            let is_current = self.peer.is_visit_believed(id, hub, round);
             let is_current = is_current.unwrap_or_else(|| {
                 mailbox.is_recent(unix_seconds()) && !is_visit_doubted(&records, key)
             });
@@ -136,6 +153,35 @@ impl OpenDossier {
         self.mailboxes.get(hub, &self.records(), &self.replica).trust_for_first_copy(peers);
     }
 
+    /// Notes that something has come which the hubs may lack.
+    pub(super) fn note_news_for_hubs(&mut self, has_permissions: bool) {
+        self.mailboxes.arrivals.note(self.replica.dossier().graph().end(), self.peer.now());
+        self.peer.post_later(self.dossier().id(), has_permissions);
+    }
+
+    /// The first operation that its author may yet post, if the user is in company.
+    fn fresh_from(&mut self) -> Option<Op> {
+        let (now, end) = (self.peer.now(), self.dossier().graph().end());
+        self.mailboxes.arrivals.note(end, now);
+        let freshness = self.peer.company(self.dossier().id()).freshness()?.as_millis() as u64;
+        Some(self.mailboxes.arrivals.first_after(now.saturating_sub(freshness)).unwrap_or(end))
+    }
+
+    /// Takes the next pack of a backlog that is still on the line.
+    pub(crate) fn take_forerunner(&mut self, hub: Key, packs: &mut Forerunners) {
+        self.keep_notices();
+        let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+        packs.take_next(mailbox, &mut self.replica, self.peer.now(), unix_seconds());
+        self.publish();
+    }
+
+    /// Gives a visit its first page, if it can use that.
+    pub(crate) fn begin_visit_with(&mut self, hub: Key, visit: &mut Visit, backlog: Backlog) {
+        let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+        tracing::debug!(id = %self.replica.dossier().id(), %backlog, "a visit has a backlog");
+        visit.begin_with(mailbox, &self.replica, backlog);
+    }
+
     /// Gives a visit the hub's reply, if there is one, and polls it for as long as `may_go_on`.
     pub(crate) fn advance_visit(
         &mut self,
@@ -144,6 +190,9 @@ impl OpenDossier {
         reply: Option<Opened>,
         may_go_on: impl Fn() -> bool,
     ) -> Result<Step, VisitError> {
+        super::timesheet::turn_to("visit");
+        visit.note_company(self.fresh_from());
+        visit.note_partners(self.replica.holdings().next().is_some());
         let lacks_elsewhere = self.lacks_work_apart_from(hub);
         let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
         mailbox.set_lacks_elsewhere(lacks_elsewhere);
@@ -167,6 +216,15 @@ impl OpenDossier {
                 step => return step,
             }
         }
+    }
+
+    /// Enforces the removals in the answer to a [question](Bookmark::ask_for_word), and says whether no other can be waiting.
+    pub(crate) fn take_word(&mut self, hub: Key, asked: &Bookmark, reply: Opened) -> bool {
+        let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+        let is_all = mailbox.take_word(&mut self.replica, asked, reply, self.peer.now());
+        self.publish();
+        self.keep_notices();
+        is_all
     }
 
     /// Spares the first visit to a hub its doubt, if no drop can have been missed: the user has listed it,
@@ -198,7 +256,9 @@ impl OpenDossier {
             listings.is_empty() || listings.iter().any(|it| !it.needs_no_report(&self.replica));
         let ids = listings.iter().flat_map(Listing::operations).map(|op| dossier.graph().id(op));
         let mailbox = self.mailboxes.get(key, &records, &self.replica);
-        is_needed && self.replica.is_complete() && mailbox.report_listing(&self.replica, ids)
+        is_needed
+            && self.replica.is_complete()
+            && mailbox.report_listing(&self.replica, ids, unix_seconds())
     }
 
     /// Saves what a visit has learned, as it ends. One that `has_listed` has read all that the hub holds.
@@ -235,7 +295,7 @@ impl OpenDossier {
     fn leave_if_overdue(&self, hub: Key, has_listed: bool) {
         let (listed, now_s) = (self.peer.state().mailbox_hubs(self.dossier().id()), unix_seconds());
         let is_heard = |(key, _): &(Key, Hub)| {
-            self.mailboxes.0.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
+            self.mailboxes.by_hub.get(key).is_some_and(|mailbox| mailbox.is_recent(now_s))
         };
         let was_online = has_listed || listed.is_empty() || listed.iter().any(is_heard);
         if was_online && HubsInUse::leave_if_overdue(&self.records(), hub, now_s) {

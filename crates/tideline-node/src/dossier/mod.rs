@@ -2,6 +2,7 @@
 
 mod addendum;
 mod anchoring;
+mod arrivals;
 mod awaited;
 mod checking;
 mod completeness;
@@ -32,7 +33,9 @@ pub(crate) mod sending;
 pub(crate) mod set_aside;
 mod short_backup;
 mod showings;
+mod snapshot_file;
 mod soundness;
 pub(crate) mod summary;
 mod tie;
+pub(crate) mod timesheet;
 pub(crate) mod worker;

@@ -151,6 +151,15 @@ impl OpenDossier {
         self.tell_successors();
     }
 
+    /// Whether [`OpenDossier::review_bars`] may yet bar someone because of what has just come.
+    pub(super) fn may_have_new_bars(&self) -> bool {
+        let view = self.dossier().now();
+        self.inheritance.is_some()
+            || view.moved_from().is_some()
+            || self.replica.needs_set_aside_work()
+            || view.own_bars().everyone != self.own_bars.everyone
+    }
+
     /// Works out afresh who is barred. The first time, this may wait for the old dossier to load.
     pub(super) fn review_bars(&mut self) {
         // Half a first copy serves nobody, and whoever is barred may be the one who is sending it.

@@ -44,13 +44,15 @@ impl ProofRecords {
     pub fn recall(&mut self, replica: &mut Replica<LogDisk>, now: Millis) {
         let copies = read(&self.records);
         self.saved = hashes(&copies);
-        let distinct = if copies[0] == copies[1] { 1 } else { 2 };
-        copies.iter().take(distinct).flatten().for_each(|it| replica.recall_proofs(it, now));
+        let is_in_first =
+            matches!(&copies, [Some(first), Some(second)] if first.starts_with(second));
+        let distinct = if is_in_first { 1 } else { 2 };
+        copies.iter().take(distinct).flatten().for_each(|it| self.proofs.recall(replica, it, now));
     }
 
     /// Brings both copies up to date. If that fails, the inventory still bars whoever is removed.
     pub fn save(&mut self, replica: &Replica<LogDisk>) {
-        let has_grown = self.proofs.update(replica.dossier().permissions());
+        let has_grown = self.proofs.update(replica);
         if !(has_grown || self.is_in_doubt) || self.proofs.size_bytes() == 0 {
             return;
         }
@@ -103,17 +105,20 @@ impl Drop for ProofRecords {
     }
 }
 
-/// Writes each copy that does not hold these `proofs` already.
-fn write(records: &Records, mut saved: Hashes, proofs: &[u8]) -> Hashes {
-    let hash = Some(blake3::hash(proofs));
-    for (copy, saved) in COPIES.into_iter().zip(&mut saved).filter(|it| *it.1 != hash) {
-        *saved = None;
-        match records.put(copy, proofs) {
-            Ok(()) => *saved = hash,
-            Err(error) => tracing::debug!(%error, "the proofs of removals could not be saved"),
-        }
+/// Writes each copy that does not hold its `proofs` already.
+fn write(records: &Records, saved: Hashes, proofs: &[Vec<u8>; 2]) -> Hashes {
+    let hashes = proofs.each_ref().map(|it| Some(blake3::hash(it)));
+    let outcomes =
+        match [0, 1].map(|nth| saved[nth] == hashes[nth]) {
+            [false, false] => records.put_both([0, 1].map(|nth| (COPIES[nth], &proofs[nth][..]))),
+            are_saved => [0, 1].map(|nth| {
+                if are_saved[nth] { Ok(()) } else { records.put(COPIES[nth], &proofs[nth]) }
+            }),
+        };
+    for error in outcomes.iter().filter_map(|it| it.as_ref().err()) {
+        tracing::debug!(%error, "the proofs of removals could not be saved");
     }
-    saved
+    [0, 1].map(|nth| hashes[nth].filter(|_| outcomes[nth].is_ok()))
 }
 
 fn read(records: &Records) -> [Option<Vec<u8>>; 2] {

@@ -11,7 +11,7 @@ impl OpenDossier {
     /// Passes on what the replica has to tell.
     pub(crate) fn publish(&mut self) {
         let (mut is_outdated, mut has_permissions) = (false, false);
-        let (mut has_news, mut is_inventory_due) = (false, false);
+        let (mut has_news, mut has_notices, mut is_inventory_due) = (false, false, false);
         while let Some(event) = self.next_event() {
             has_news |= matches!(
                 event,
@@ -27,7 +27,7 @@ impl OpenDossier {
                 tideline_sync::Event::Presence(from, bytes) => Event::Presence { from, bytes },
                 tideline_sync::Event::NoticesChanged => {
                     self.notice_records.outdate(self.peer.now());
-                    is_outdated = true;
+                    (is_outdated, has_notices) = (true, true);
                     Event::Sync
                 }
                 tideline_sync::Event::InventoryChanged => {
@@ -68,6 +68,14 @@ impl OpenDossier {
             // It is no failure that nobody is watching.
             _ = self.events.send(event);
         }
+        if has_permissions || has_notices {
+            // Word goes on at once. The log has what is ours, and the other records take a dozen syncs.
+            // But text goes with it, which must wait for any bar that has come too.
+            if !self.may_have_new_bars() {
+                self.fill_lanes();
+            }
+            self.sender.is_pressed = true;
+        }
         self.replica.list_changes(self.events.receiver_count() > 0);
         if (self.is_half_copy || self.is_unmatched())
             && self.replica.peers().any(|it| self.replica.has_shown_the_same(it))
@@ -102,7 +110,8 @@ impl OpenDossier {
             self.tell_successors();
         }
         if has_news {
-            self.peer.post_later(self.dossier().id());
+            self.peer.note_operations(self.dossier().id(), crate::Summary::count(&self.replica));
+            self.note_news_for_hubs(has_permissions || has_notices);
         }
         if has_permissions && self.replica.needs_set_aside_work() {
             self.set_aside.bring_back_or_miss(&mut self.replica, self.peer.now());

@@ -5,7 +5,8 @@ use std::{
     time::Instant,
 };
 
-use tideline_store::record;
+use tideline_core::Dossier;
+use tideline_store::{LargeValue, record};
 use tideline_sync::Millis;
 
 use super::open::OpenDossier;
@@ -46,20 +47,23 @@ impl OpenDossier {
         self.save_quotas();
         self.await_snapshot();
         if self.snapshot_due(Instant::now()).is_some() {
-            self.start_snapshot();
+            self.write_snapshot(|_, _| {});
             self.await_snapshot();
         }
     }
 
-    /// When a new snapshot is due, if the next load would have many operations to replay.
+    /// When a new snapshot is due, if the next load would have many operations to replay, or to survey.
     pub(crate) fn snapshot_due(&self, last_used: Instant) -> Option<Instant> {
         let lag = self.dossier().graph().end().0 - self.snapshot_covers;
-        let is_needed = lag >= limits::SNAPSHOT_LAG
-            && self.is_complete()
+        let is_needed = lag.max(self.survey_lag()) >= limits::SNAPSHOT_LAG
             && !self.replica.is_ahead_of_log()
             && !self.set_aside.is_busy()
             && self.snapshot_writer.as_ref().is_none_or(JoinHandle::is_finished);
-        let is_urgent = lag >= limits::LONGEST_SNAPSHOT_LAG;
+        // During a first copy each is half as large again as the last, so that all cost as much as three.
+        let is_urgent = match self.is_complete() {
+            true => lag >= limits::LONGEST_SNAPSHOT_LAG,
+            false => lag >= limits::FIRST_COPY_SNAPSHOT_LAG.max(self.snapshot_covers / 2),
+        };
         is_needed.then_some(
             if is_urgent { self.last_snapshot } else { last_used } + limits::SNAPSHOT_PAUSE,
         )
@@ -67,12 +71,28 @@ impl OpenDossier {
 
     /// Has another thread make a snapshot and save it.
     pub(crate) fn start_snapshot(&mut self) {
+        let lag = self.dossier().graph().end().0 - self.snapshot_covers;
+        // So much has been added or read that most of the history may be in memory.
+        if self.is_complete() && lag.max(self.survey_lag()) >= limits::LONGEST_SNAPSHOT_LAG {
+            self.write_snapshot(super::snapshot_file::reshelving(&self.peer, self.dossier().id()));
+        } else {
+            self.write_snapshot(|_, _| {});
+        }
+    }
+
+    fn survey_lag(&self) -> u32 {
+        self.dossier().surveyed_operations().saturating_sub(self.survey_covers)
+    }
+
+    fn write_snapshot(&mut self, afterwards: impl FnOnce(Dossier, LargeValue) + Send + 'static) {
         self.snapshot_covers = self.dossier().graph().end().0;
+        self.survey_covers = self.dossier().surveyed_operations();
         self.last_snapshot = Instant::now();
         let (records, copy) = (self.records(), self.dossier().clone());
         self.snapshot_writer = Some(thread::spawn(move || {
-            if let Err(error) = records.put(record::SNAPSHOT, &copy.snapshot()) {
-                tracing::debug!(%error, "the next load will be slower");
+            match records.put_large(record::SNAPSHOT, |sink| copy.write_snapshot(sink)) {
+                Ok(value) => afterwards(copy, value),
+                Err(error) => tracing::debug!(%error, "the next load will be slower"),
             }
         }));
     }

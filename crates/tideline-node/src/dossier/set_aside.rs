@@ -408,7 +408,7 @@ impl SetAsideWork {
         tracing::info!(id = %self.files.id, "the log was rewritten, with excluded work set aside");
         let files = self.files.clone();
         self.clearing_up = Some(thread::spawn(move || {
-            _ = files.records().put(record::SNAPSHOT, &snapshot);
+            _ = files.records().put_large(record::SNAPSHOT, |sink| sink(&snapshot));
             drop(old_log);
             if let Err(error) = files.remove_packs_before(packs.start) {
                 tracing::debug!(%error, "some excluded work is stored twice");

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, time::UNIX_EPOCH};
 
 use tideline_core::{
-    Digest, Key, Malformed, OpId, Role,
+    Digest, Key, Log, Malformed, OpId, Role,
     codec::{Put, Reader},
 };
 use tideline_net::Hub;
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Begins each stamp, so that a summary whose digest meant something else is taken for stale.
-const VERSION: u8 = 4;
+const VERSION: u8 = 7;
 
 /// A dossier at a glance.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +38,10 @@ pub struct Summary {
     pub role: Option<Role>,
     /// How many operations are here.
     pub operations: u32,
+    /// How many of them are permission operations.
+    pub(crate) permissions: u32,
+    /// How many [unseatings](tideline_mailbox::count_unseatings) the user has signed.
+    pub(crate) unseatings: u32,
     /// Whether the first copy is complete.
     pub complete: bool,
     /// Whether the disk has lost something.
@@ -56,6 +60,8 @@ pub struct Summary {
     pub(crate) named: Vec<Key>,
     /// Those of them who are worth dialling.
     pub(crate) dialled: Vec<Key>,
+    /// The members that [may be only on paper](tideline_core::View::is_spare). Typing does not renew this.
+    pub(crate) spares: Vec<Key>,
     /// The grants that are known here to anyone who is not.
     pub(crate) spent_grants: Vec<OpId>,
     /// What this peer shows to colleagues who may not take it for a member.
@@ -100,7 +106,9 @@ impl Summary {
             moved_to: dossier.now().sound_pointer().map(|it| it.to),
             moved_from: dossier.now().moved_from(),
             role: roster.role(me),
-            operations: dossier.graph().end().0 + replica.operations_set_aside() as u32,
+            operations: Self::count(replica),
+            permissions: dossier.graph().ledger().len() as u32,
+            unseatings: tideline_mailbox::count_unseatings(replica),
             complete: replica.is_complete(),
             damaged: replica.is_damaged(),
             is_withholding: !replica.is_complete() || replica.sendable().is_some(),
@@ -115,6 +123,11 @@ impl Summary {
             admins: admins.map(|(key, _)| key).collect(),
             named: replica.named().collect(),
             dialled,
+            spares: roster
+                .members()
+                .map(|it| it.0)
+                .filter(|&it| dossier.now().is_spare(it))
+                .collect(),
             spent_grants: spent.map(|seat| ledger.id(seat.grant)).collect(),
             introduction,
             pointers: pointers.map(|it| (it.to, dossier.graph().author(it.op))).collect(),
@@ -123,9 +136,40 @@ impl Summary {
         }
     }
 
+    /// How many operations a replica has, with those that are set aside.
+    pub(crate) fn count<D: Disk>(replica: &Replica<D>) -> u32 {
+        replica.dossier().graph().end().0 + replica.operations_set_aside() as u32
+    }
+
+    /// The digest of its tips and of word of removals, unless it is damaged or incomplete. Typing does not
+    /// renew the one that [a glance](crate::Peer::glance) gives.
+    pub fn digest(&self) -> Option<Digest> {
+        self.hello.digest
+    }
+
     /// Whether `key` is a member.
     pub fn is_member(&self, key: Key) -> bool {
         self.members.binary_search(&key).is_ok()
+    }
+
+    /// Whether a `frame` is a partner's tips, and they name more permission operations than are here.
+    /// This only orders loads, so it does not matter that it can be wrong either way.
+    pub(crate) fn lacks_permissions_in(&self, frame: &[u8]) -> bool {
+        let names = Message::is_tips(frame).then(|| match Message::decode(frame) {
+            Ok(Message::Tips(tips)) => tips.names,
+            _ => None,
+        });
+        let names = names.flatten().into_iter().flat_map(|query| query.names);
+        let lengths = names.filter(|it| it.log == Log::Permissions).map(|it| u64::from(it.seq) + 1);
+        lengths.sum::<u64>() > self.permissions.into()
+    }
+
+    /// Whether the same people are sought for it at the same hubs, and shown the same.
+    pub(crate) fn has_company_of(&self, other: &Self) -> bool {
+        let Self { operations, hello, introduction, .. } = other.clone();
+        self.introduction.chain == introduction.chain
+            && self.introduction.clearing.shown() == introduction.clearing.shown()
+            && Self { operations, hello, introduction, ..self.clone() } == *other
     }
 
     /// Whether its work has gone to `new`. A pointer at a dossier that comes from another is a trick,
@@ -144,7 +188,8 @@ impl Summary {
         self.hubs_in_use.former()
     }
 
-    pub(crate) fn names(&self, key: Key) -> bool {
+    /// Whether a chain of admin grants has ever named `key`.
+    pub fn names(&self, key: Key) -> bool {
         self.named.binary_search(&key).is_ok()
     }
 
@@ -153,9 +198,14 @@ impl Summary {
     }
 
     /// Half a first copy lists people whose removal is in the other half, so it seeks only those
-    /// whose addresses it was given.
+    /// whose addresses it was given. So it is with a spare key, until its first address is heard of.
     pub(crate) fn may_seek(&self, key: Key, book: &AddressBook) -> bool {
-        self.complete || book.knows(key)
+        self.complete && self.spares.binary_search(&key).is_err() || book.knows(key)
+    }
+
+    /// How many members there are, but for spare keys.
+    pub fn headcount(&self) -> usize {
+        self.members.len().saturating_sub(self.spares.len())
     }
 
     /// Saves it, once the log is closed.
@@ -167,10 +217,12 @@ impl Summary {
         out.put_option(self.moved_to, |id, out| out.put(&id.0));
         out.put_option(self.role, |role, out| out.put_bytes(role.as_str().as_bytes()));
         out.put_number(self.operations);
+        out.put_number(self.permissions);
+        out.put_number(self.unseatings);
         out.put_byte(self.complete.into());
         out.put_byte(self.damaged.into());
         out.put_byte(self.is_withholding.into());
-        for keys in [&self.members, &self.admins, &self.named, &self.dialled] {
+        for keys in [&self.members, &self.admins, &self.named, &self.dialled, &self.spares] {
             out.put_list(keys, |key, out| out.put(&key.0));
         }
         out.put_list(&self.hubs, encode_hub);
@@ -228,6 +280,8 @@ impl Summary {
             moved_to: from.option(OpId::decode)?,
             role: from.option(|from| from.text(usize::MAX, WHAT)?.parse())?,
             operations: from.number()?,
+            permissions: from.number()?,
+            unseatings: from.number()?,
             complete: from.flag()?,
             damaged: from.flag()?,
             is_withholding: from.flag()?,
@@ -235,6 +289,7 @@ impl Summary {
             admins: from.list(usize::MAX, WHAT, Key::decode)?,
             named: from.list(usize::MAX, WHAT, Key::decode)?,
             dialled: from.list(usize::MAX, WHAT, Key::decode)?,
+            spares: from.list(usize::MAX, WHAT, Key::decode)?,
             hubs: from.list(usize::MAX, WHAT, decode_hub)?,
             hubs_in_use: HubsInUse::default(),
             moved_from: from.option(OpId::decode)?,

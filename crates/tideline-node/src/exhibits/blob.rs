@@ -3,7 +3,7 @@
 use std::{io::Read, ops::Range, sync::Arc};
 
 use tideline_core::{Attachment, Digest, OpId, limits::ATTACHMENT_BYTES};
-use tideline_store::blobs::{Blob, BlobId, BlobKey, Blobs};
+use tideline_store::blobs::{Blob, BlobId, BlobKey, Blobs, PLAINTEXT_BYTES, Staged};
 
 use crate::{Error, Peer};
 
@@ -12,6 +12,8 @@ pub struct ExhibitReader {
     blob: Arc<Blob>,
     key: BlobKey,
     unread: Range<u32>,
+    /// The bytes that are given.
+    wanted: Range<u64>,
 }
 
 impl ExhibitReader {
@@ -19,7 +21,19 @@ impl ExhibitReader {
     pub async fn next(&mut self) -> Result<Option<Vec<u8>>, Error> {
         let Some(segment) = self.unread.next() else { return Ok(None) };
         let (blob, key) = (self.blob.clone(), self.key);
-        on_disk(move || blob.decrypt(segment, &key)).await.map(Some)
+        let mut part = on_disk(move || blob.decrypt(segment, &key)).await?;
+        let start = u64::from(segment) * PLAINTEXT_BYTES as u64;
+        let within = |at: u64| at.saturating_sub(start).min(PLAINTEXT_BYTES as u64) as usize;
+        part.truncate(within(self.wanted.end));
+        part.drain(..within(self.wanted.start).min(part.len()));
+        Ok(Some(part))
+    }
+
+    /// The same, but that it reads only the segments that have some bytes, and gives only those.
+    pub fn only(self, wanted: Range<u64>) -> Self {
+        let [first, end] =
+            [wanted.start / PLAINTEXT_BYTES as u64, wanted.end.div_ceil(PLAINTEXT_BYTES as u64)];
+        Self { unread: first as u32..self.unread.end.min(end as u32), wanted, ..self }
     }
 }
 
@@ -88,6 +102,17 @@ impl Peer {
         Ok(Attachment { hash: Digest(blob.hash), key, size_bytes: blob.size_bytes })
     }
 
+    /// The same for many files that have been [staged](Blobs::stage).
+    pub async fn keep_attachments(&self, dossier: OpId, staged: Vec<Staged>) -> Result<(), Error> {
+        let (peer, ids) = (self.clone(), Vec::from_iter(staged.iter().map(|it| it.id)));
+        on_disk(move || {
+            peer.blobs(dossier).keep(staged)?;
+            ids.into_iter().for_each(|id| peer.note_custody(dossier, id));
+            Ok(())
+        })
+        .await
+    }
+
     /// Begins to read an attachment that is here whole.
     pub async fn read_attachment(
         &self,
@@ -97,7 +122,12 @@ impl Peer {
         let (peer, id) = (self.clone(), blob_id(attachment));
         let blob =
             on_disk(move || peer.look_for(dossier, id).open(id)).await?.ok_or(Error::NoHolder)?;
-        Ok(ExhibitReader { blob: Arc::new(blob), key: attachment.key, unread: 0..id.segments() })
+        Ok(ExhibitReader {
+            blob: Arc::new(blob),
+            key: attachment.key,
+            unread: 0..id.segments(),
+            wanted: 0..u64::MAX,
+        })
     }
 
     /// Opens whatever is here of an attachment, be it whole, damaged or half fetched.
@@ -107,6 +137,13 @@ impl Peer {
         attachment: &Attachment,
     ) -> Result<Option<Segments>, Error> {
         Segments::open(self, dossier, blob_id(attachment)).await
+    }
+
+    /// Tells whether a blob is here whole now, for a dossier or for one from which it was moved.
+    pub fn whole_blobs(&self, dossier: OpId) -> impl Fn(BlobId) -> bool + use<> {
+        let sharers = self.predecessors(dossier).into_iter().chain([dossier]);
+        let stocks = Vec::from_iter(sharers.map(|it| self.stock(it)));
+        move |blob| stocks.iter().any(|it| it.whole.contains(&blob))
     }
 
     pub(super) fn blobs(&self, dossier: OpId) -> Blobs {

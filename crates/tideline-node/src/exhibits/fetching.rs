@@ -9,10 +9,14 @@ use std::{
 
 use tideline_core::{Exhibit, Key, OpId};
 use tideline_store::blobs::PROVEN_SEGMENT_BYTES;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::{JoinError, JoinSet},
+    time::{sleep, timeout},
+};
 
 use super::{
     blob::blob_id,
+    hubs::HubSearch,
     intake::Intake,
     paces::Paces,
     search::{Asked, Search},
@@ -50,7 +54,108 @@ impl Peer {
     /// Fetches an exhibit, unless it is here. When this returns, all of it is verified and durable. If
     /// it fails or is dropped, what has come is kept for the next call.
     pub async fn fetch_exhibit(&self, dossier: OpId, exhibit: &Exhibit) -> Result<(), Error> {
-        self.fetch_with(Effort::Everyone, dossier, exhibit).await
+        let (mut hubs, mut lacking) = (HubSearch::new(self, dossier), vec![exhibit.clone()]);
+        let (likely, connected) = (self.likely_holders(dossier, exhibit).await?, self.connected());
+        if !likely.iter().any(|it| connected.contains(it)) {
+            lacking = hubs.fetch(lacking, limits::LOCKER_HEAD_START).await?;
+        }
+        match self.fetch_with(Effort::Everyone, dossier, exhibit).await {
+            Err(Error::NoHolder) => lacking = hubs.fetch(lacking, limits::EXHIBIT_STALL).await?,
+            outcome => return outcome,
+        }
+        if lacking.is_empty() { Ok(()) } else { Err(hubs.give_up(&lacking).await) }
+    }
+
+    /// Those who are known to hold an exhibit, and whoever attached it.
+    async fn likely_holders(&self, dossier: OpId, exhibit: &Exhibit) -> Result<Vec<Key>, Error> {
+        let (known, id) = (self.availability(dossier, vec![exhibit.attachment]).await?, exhibit.id);
+        let attacher = move |open: &mut OpenDossier| {
+            let dossier = open.dossier();
+            dossier.now().exhibit(id).map(|it| dossier.graph().author(it.attached))
+        };
+        Ok(known
+            .into_iter()
+            .flat_map(|it| it.holders)
+            .chain(self.with(dossier, attacher).await?)
+            .collect())
+    }
+
+    /// Those of some exhibits that are not here whole.
+    pub async fn lacking_exhibits(
+        &self,
+        dossier: OpId,
+        exhibits: Vec<Exhibit>,
+    ) -> Result<Vec<Exhibit>, Error> {
+        let found =
+            self.availability(dossier, exhibits.iter().map(|it| it.attachment).collect()).await?;
+        Ok(exhibits.into_iter().zip(found).filter(|it| !it.1.is_here()).map(|it| it.0).collect())
+    }
+
+    /// Fetches many exhibits. Gives those that could not be, and the reason.
+    pub async fn fetch_exhibits(
+        &self,
+        dossier: OpId,
+        mut exhibits: Vec<Exhibit>,
+    ) -> Result<(Vec<Exhibit>, Error), Error> {
+        let mut hubs = HubSearch::new(self, dossier);
+        exhibits = self.fetch_at_hand(dossier, exhibits, &[], || true).await?;
+        exhibits = hubs.fetch(exhibits, limits::LOCKER_HEAD_START).await?;
+        // A wide search takes seconds, so one that fails stands for all the files.
+        for _ in 0..limits::WIDE_SEARCHES {
+            let Some(sample) = exhibits.last() else { break };
+            let outcome = self.fetch_with(Effort::Everyone, dossier, sample).await;
+            exhibits = self.fetch_at_hand(dossier, exhibits, &[], || true).await?;
+            match outcome {
+                Err(Error::NoHolder) => break,
+                outcome => outcome?,
+            }
+        }
+        exhibits = hubs.fetch(exhibits, limits::EXHIBIT_STALL).await?;
+        let reason = hubs.give_up(&exhibits).await;
+        Ok((exhibits, reason))
+    }
+
+    /// Fetches, for as long as they are wanted, those of some exhibits that are held by a member who is connected,
+    /// or by one of some `others`, who are dialled. Gives the rest.
+    pub(super) async fn fetch_at_hand(
+        &self,
+        dossier: OpId,
+        exhibits: Vec<Exhibit>,
+        others: &[Key],
+        are_wanted: impl Fn() -> bool,
+    ) -> Result<Vec<Exhibit>, Error> {
+        if exhibits.is_empty() {
+            return Ok(exhibits);
+        }
+        let attachments = Vec::from_iter(exhibits.iter().map(|it| it.attachment));
+        let _kept_open = Vec::from_iter(others.iter().map(|&key| self.count_stream(key)));
+        self.survey_holders_with(dossier, &attachments, others).await;
+        let (connected, found) = (self.connected(), self.availability(dossier, attachments).await?);
+        let (mut fetches, mut rest) = (JoinSet::<Result<_, Error>>::new(), Vec::new());
+        let joined = |outcome: Result<_, JoinError>| outcome.unwrap_or(Err(Error::ShuttingDown));
+        for (exhibit, found) in exhibits.into_iter().zip(found).filter(|it| !it.1.is_here()) {
+            // Short files are fetched side by side, or their round trips would leave the line idle.
+            let is_short =
+                blob_id(&exhibit.attachment).segments() <= limits::SHORT_EXHIBIT_SEGMENTS;
+            while fetches.len() >= if is_short { limits::SHORT_EXHIBITS_AT_ONCE } else { 1 } {
+                rest.extend(fetches.join_next().await.map(joined).transpose()?.flatten());
+            }
+            if !found.holders.iter().any(|it| connected.contains(it)) || !are_wanted() {
+                rest.push(exhibit);
+                continue;
+            }
+            let peer = self.clone();
+            fetches.spawn(async move {
+                match peer.fetch_with(Effort::Nearby, dossier, &exhibit).await {
+                    Err(Error::NoHolder) => Ok(Some(exhibit)),
+                    outcome => outcome.map(|()| None),
+                }
+            });
+        }
+        while let Some(outcome) = fetches.join_next().await {
+            rest.extend(joined(outcome)?);
+        }
+        Ok(rest)
     }
 
     pub(super) async fn fetch_with(
@@ -91,16 +196,13 @@ impl<'a> Sources<'a> {
         dossier: OpId,
         exhibit: &'a Exhibit,
     ) -> Result<Self, Error> {
-        let known = peer.availability(dossier, vec![exhibit.attachment]).await?;
-        let mut likely = Vec::from_iter(known.into_iter().flat_map(|it| it.holders));
-        if effort == Effort::Everyone {
-            let id = exhibit.id;
-            let attacher = move |open: &mut OpenDossier| {
-                let dossier = open.dossier();
-                dossier.now().exhibit(id).map(|it| dossier.graph().author(it.attached))
-            };
-            likely.extend(peer.with(dossier, attacher).await?);
-        }
+        let likely = match effort {
+            Effort::Everyone => peer.likely_holders(dossier, exhibit).await?,
+            Effort::Nearby => {
+                let known = peer.availability(dossier, vec![exhibit.attachment]).await?;
+                known.into_iter().flat_map(|it| it.holders).collect()
+            }
+        };
         let search = Search::among_likely(peer, dossier, blob_id(&exhibit.attachment), &likely);
         let search = if effort == Effort::Nearby { search.and_no_others() } else { search };
         let (fallbacks, patience, paces, breaks) = Default::default();

@@ -63,9 +63,18 @@ impl Intake {
     }
 
     /// Writes a segment if it is wanted. Says `false`, and writes nothing, if it is not the true one.
-    pub async fn write(mut self, segment: u32, proven: Vec<u8>) -> Result<(Self, bool), Error> {
+    pub async fn write(self, segment: u32, proven: Vec<u8>) -> Result<(Self, bool), Error> {
+        self.write_from(segment, || proven).await
+    }
+
+    /// The same for a segment that takes some work to get at.
+    pub(super) async fn write_from(
+        mut self,
+        segment: u32,
+        proven: impl FnOnce() -> Vec<u8> + Send + 'static,
+    ) -> Result<(Self, bool), Error> {
         on_disk(move || {
-            let written = self.download.receive(segment, &proven);
+            let written = self.download.receive(segment, &proven());
             self.fetch.received_bytes.store(self.download.received_bytes(), Ordering::Relaxed);
             match written {
                 Err(tideline_store::Error::FalseSegment) => Ok((self, false)),

@@ -1,13 +1,19 @@
 //! Fetching every exhibit of the dossiers that the user wants whole for use offline.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::seq::SliceRandom;
 use tideline_core::{Digest, Exhibit, Key, OpId};
 use tideline_store::record;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use super::{blob::on_disk, fetching::Effort};
+use super::{
+    blob::{blob_id, on_disk},
+    hubs::HubSearch,
+};
 use crate::{Error, Peer, limits};
 
 /// A dossier's exhibits, as they were when it had so many operations. Listing them again would load
@@ -25,9 +31,23 @@ struct Canvass {
     /// The last are asked first.
     unasked: Vec<Key>,
     last_asked: Option<Instant>,
+    /// What was missing when the hubs were last asked, when that was, and how long they are then left alone.
+    at_hubs: Option<(BTreeSet<Digest>, Instant, Duration)>,
 }
 
 impl Canvass {
+    /// Whether to ask the hubs in this round. A name comes before its file is left, so they are asked again, but ever less often.
+    fn asks_hubs(&mut self, missing: &[&(Exhibit, Key)]) -> bool {
+        let sought = BTreeSet::from_iter(missing.iter().map(|(exhibit, _)| exhibit.id));
+        let pause = match self.at_hubs.as_ref().filter(|it| sought == it.0) {
+            Some((_, at, pause)) if at.elapsed() < *pause => return false,
+            Some((.., pause)) => limits::LOCKER_LONGEST_PAUSE.min(2 * *pause),
+            None => limits::HOLDER_PATIENCE,
+        };
+        self.at_hubs = Some((sought, Instant::now(), pause));
+        true
+    }
+
     /// Whom to dial in this round. Those who attached what is `missing` come first, and by themselves.
     fn next_batch(&mut self, missing: &[&(Exhibit, Key)], unconnected: Vec<Key>) -> Vec<Key> {
         let sought = BTreeSet::from_iter(missing.iter().map(|(exhibit, _)| exhibit.id));
@@ -67,7 +87,7 @@ impl Peer {
     }
 }
 
-/// Runs until the peer shuts down. It fetches one exhibit at a time, which leaves room for the user's.
+/// Runs until the peer shuts down. It fetches few exhibits at a time, which leaves room for the user's.
 pub(crate) async fn keep_exhibits(peer: Peer) {
     let (mut listings, mut canvasses) = (BTreeMap::new(), BTreeMap::new());
     while !peer.state().is_shutting_down {
@@ -77,7 +97,10 @@ pub(crate) async fn keep_exhibits(peer: Peer) {
                 tracing::debug!(%dossier, %error, "its exhibits could not be kept");
             }
         }
-        _ = timeout(limits::EXHIBIT_ROUND, peer.0.transfers.keeping_changed.notified()).await;
+        tokio::select! {
+            _ = tideline_net::beat(limits::EXHIBIT_ROUND_BEATS) => {}
+            () = peer.0.transfers.keeping_changed.notified() => {}
+        }
     }
 }
 
@@ -110,6 +133,24 @@ async fn fetch_missing(
     if missing.is_empty() || !peer.is_roaming() {
         return Ok(());
     }
+    if canvass.asks_hubs(&missing) {
+        let (mut hubs, exhibits) =
+            (HubSearch::new(peer, dossier), missing.iter().map(|it| it.0.clone()));
+        let unkept = async {
+            while peer.keeps_exhibits(dossier) {
+                tideline_net::beat(1).await;
+            }
+        };
+        let rest = tokio::select! {
+            rest = hubs.fetch(exhibits.collect(), limits::HOLDER_PATIENCE) => rest?,
+            () = unkept => return Ok(()),
+        };
+        // By the third time, they are not just on their way.
+        if canvass.at_hubs.as_ref().is_some_and(|it| it.2 == 4 * limits::HOLDER_PATIENCE) {
+            hubs.give_up(&rest).await;
+        }
+        missing = lacking(peer, dossier, missing).await?;
+    }
     match &canvass.next_batch(&missing, peer.colleagues_at_hand(dossier, &[]).1)[..] {
         [] => Ok(()),
         batch => fetch_at_hand(peer, dossier, &missing, batch).await,
@@ -122,6 +163,11 @@ async fn lacking<'a>(
     dossier: OpId,
     exhibits: Vec<&'a (Exhibit, Key)>,
 ) -> Result<Vec<&'a (Exhibit, Key)>, Error> {
+    let (mut exhibits, own) = (exhibits, peer.clone());
+    if exhibits.len() > limits::FEW_BLOBS {
+        let stock = on_disk(move || Ok(own.stock(dossier))).await?;
+        exhibits.retain(|it| !stock.whole.contains(&blob_id(&it.0.attachment)));
+    }
     let found =
         peer.availability(dossier, exhibits.iter().map(|it| it.0.attachment).collect()).await?;
     Ok(exhibits.into_iter().zip(found).filter(|it| !it.1.is_here()).map(|it| it.0).collect())
@@ -134,19 +180,6 @@ async fn fetch_at_hand(
     missing: &[&(Exhibit, Key)],
     others: &[Key],
 ) -> Result<(), Error> {
-    let attachments = Vec::from_iter(missing.iter().map(|(exhibit, _)| exhibit.attachment));
-    let _kept_open = Vec::from_iter(others.iter().map(|&key| peer.count_stream(key)));
-    peer.survey_holders_with(dossier, &attachments, others).await;
-    let connected = peer.connected();
-    for ((exhibit, _), found) in missing.iter().zip(peer.availability(dossier, attachments).await?)
-    {
-        let is_at_hand = found.holders.iter().any(|holder| connected.contains(holder));
-        if !found.is_here() && is_at_hand && peer.keeps_exhibits(dossier) {
-            match peer.fetch_with(Effort::Nearby, dossier, exhibit).await {
-                Ok(()) | Err(Error::NoHolder) => {}
-                Err(error) => return Err(error),
-            }
-        }
-    }
-    Ok(())
+    let exhibits = missing.iter().map(|(exhibit, _)| exhibit.clone()).collect();
+    peer.fetch_at_hand(dossier, exhibits, others, || peer.keeps_exhibits(dossier)).await.map(drop)
 }

@@ -3,12 +3,14 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, atomic::AtomicU64},
+    time::SystemTime,
 };
 
 use tideline_core::{Key, OpId};
-use tideline_store::blobs::BlobId;
-use tokio::sync::{Notify, Semaphore};
+use tideline_store::blobs::{BlobId, Stock};
+use tokio::sync::{Notify, Semaphore, broadcast};
 
+use super::{holders::Holders, hubs::Lockers};
 use crate::{Peer, limits};
 
 /// The transfers of exhibits that are under way.
@@ -16,8 +18,12 @@ pub(crate) struct Transfers {
     fetches: Mutex<BTreeMap<(OpId, BlobId), Weak<Fetch>>>,
     pub(super) downloads: Semaphore,
     pub(super) freeings: Semaphore,
-    /// Held from reading a record of holders until writing it.
-    revising_holders: Mutex<()>,
+    /// The records of holders that have been read. It is held while one is written.
+    pub(super) holders: Mutex<BTreeMap<OpId, Holders>>,
+    /// The long folders of blobs, each as of its time of change.
+    pub(super) stocks: Mutex<BTreeMap<OpId, (SystemTime, Arc<Stock>)>>,
+    pub(crate) lockers: Lockers,
+    pub(super) arrivals: broadcast::Sender<(OpId, BlobId)>,
     /// Held while a blob that has no record is given one, and while a blob and its record are deleted.
     revising_custody: Mutex<()>,
     /// Says that the user has asked for a dossier's exhibits to be kept.
@@ -38,7 +44,10 @@ impl Transfers {
             fetches: Mutex::default(),
             downloads: Semaphore::new(limits::EXHIBIT_DOWNLOADS),
             freeings: Semaphore::new(limits::EXHIBIT_FREEINGS),
-            revising_holders: Mutex::default(),
+            holders: Mutex::default(),
+            stocks: Mutex::default(),
+            lockers: Lockers::default(),
+            arrivals: broadcast::Sender::new(limits::UNREAD_ARRIVALS),
             revising_custody: Mutex::default(),
             keeping_changed: Notify::new(),
         }
@@ -65,10 +74,6 @@ impl Transfers {
     pub(super) fn lock_custody(&self) -> MutexGuard<'_, ()> {
         lock(&self.revising_custody)
     }
-
-    pub(super) fn lock_holders(&self) -> MutexGuard<'_, ()> {
-        lock(&self.revising_holders)
-    }
 }
 
 impl Peer {
@@ -78,6 +83,6 @@ impl Peer {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -163,7 +163,7 @@ impl Peer {
     }
 
     /// Whether a link to a dossier has yet to expire. Its holder knows only the hubs that it names.
-    pub(crate) fn has_open_invitation(&self, dossier: OpId) -> bool {
+    pub fn has_open_invitation(&self, dossier: OpId) -> bool {
         let saved =
             self.home().records().get(record::INVITATIONS).ok().flatten().unwrap_or_default();
         let all = Reader::new(&saved).list(usize::MAX, "invitations", Invitation::decode);

@@ -1,6 +1,13 @@
-//! The connection to one hub's mailboxes, which all of a peer's dossiers share.
+//! The ways to one hub's mailboxes, which all of a peer's dossiers share.
+//!
+//! Requests go on the standing link, many at a time. A connection of their own takes those that are too
+//! long for it, and any while the hub's port is out of reach. A link that is late is waited for, since a crowd
+//! that dialled too would bring the hub to a halt. Only a rare, short *probe* asks whether the lateness is the link's own.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tideline_core::OpId;
 use tideline_mailbox::{
@@ -8,13 +15,15 @@ use tideline_mailbox::{
     limits::FRAME_BYTES,
     wire::{Alarm, Alarms, MailboxId},
 };
-use tideline_net::{Connection, DialError, Endpoint, Hub, Motion};
+use tideline_net::{
+    Connection, DialError, Endpoint, Errand, Hub, HubState, Motion, Unserved, desk::Lane,
+};
 use tokio::{
-    sync::{Mutex, Notify, watch},
-    time::timeout,
+    sync::{Mutex, MutexGuard, Notify, Semaphore, watch},
+    time::{sleep, timeout},
 };
 
-use super::{claim::Claim, route::Route};
+use super::claim::Claim;
 use crate::limits;
 
 /// Why a visit to a mailbox failed.
@@ -24,8 +33,8 @@ pub enum MailError {
     #[error("it does not answer")]
     NoAnswer,
     /// The hub speaks another version of the protocol.
-    #[error("it runs a different version of Tideline")]
-    OtherVersion,
+    #[error("it runs a different version of Tideline, which is {0} than yours")]
+    OtherVersion(tideline_net::Age),
     /// The connection failed or stalled in the middle, or the dossier was closed.
     #[error("the visit was interrupted")]
     Interrupted,
@@ -42,10 +51,12 @@ pub(super) struct Client {
     idle: Mutex<Option<Connection>>,
     /// A second connection, for the short requests that must not wait for another dossier's long one.
     express: Mutex<Option<Connection>>,
-    /// Held by the one request among those that nobody [waits for](Route::ask) whose turn is next.
-    pub unhurried: Mutex<()>,
+    /// Held by the one request among those that nobody waits for whose turn at a connection is next.
+    unhurried: Mutex<()>,
     pub claim: Claim,
-    /// When the latest dial that succeeded began, and the alarms that the hub answered it with.
+    /// The bytes of [word](super::word) that may wait for dossiers to load.
+    pub word_room: Semaphore,
+    /// When the latest question for alarms was put that the hub has noticed, and its answer.
     greeting: watch::Sender<Option<(Instant, Option<Alarms>)>>,
     /// Told when alarms have come.
     heard: Arc<Notify>,
@@ -56,7 +67,7 @@ pub(super) struct Client {
 
 #[derive(Clone, Copy, Default)]
 struct SignsOfLife {
-    /// When the hub last completed a handshake.
+    /// When the hub last noticed a question for alarms, as it does by completing a handshake.
     connected_at: Option<Instant>,
     /// When it last sent any part of a reply.
     replied_at: Option<Instant>,
@@ -66,12 +77,31 @@ struct SignsOfLife {
     silent_since: Option<Instant>,
     /// The same, unless it has been asked for its alarms again since.
     unanswered: Option<Instant>,
+    /// When a dial last succeeded.
+    dialled_at: Option<Instant>,
+    /// When a reply was last too long for the link.
+    referred_at: Option<Instant>,
+    /// When the last probe began, and how many in a row have shown nothing wrong with the link.
+    probes: Option<(Instant, u32)>,
 }
 
 impl SignsOfLife {
     fn note_dial(&mut self, at: Instant) {
         self.silent_since.get_or_insert(at);
         self.unanswered.get_or_insert(at);
+    }
+
+    /// Notes a probe, unless it is too soon for one.
+    fn begin_probe(&mut self) -> bool {
+        let (began, count) = self.probes.unzip();
+        let count = count.filter(|_| began.is_some_and(|at| at.elapsed() < 2 * limits::MAIL_POLL));
+        let rest =
+            count.map(|it| limits::MAIL_POLL.min(limits::MAIL_PROBE_REST * (1 << it.min(8))));
+        let is_due = began.map(|at| at.elapsed()) >= rest;
+        if is_due {
+            self.probes = Some((Instant::now(), count.map_or(0, |it| it + 1)));
+        }
+        is_due
     }
 
     /// Ends the silence, and gives the time.
@@ -81,10 +111,39 @@ impl SignsOfLife {
     }
 }
 
+/// How soon a request is to go.
+pub(super) struct Haste<A, P> {
+    pub lane: Lane,
+    /// Makes what resolves once it is to go ahead of others that wait for a connection.
+    pub is_awaited: A,
+    /// The same, once it is not even to wait for the one that is under way.
+    pub is_pressing: P,
+}
+
+/// A request's turn at a connection.
+struct Turn<'a> {
+    connection: Connection,
+    /// Whether that has only just been made.
+    is_new: bool,
+    place: MutexGuard<'a, Option<Connection>>,
+    _unhurried: Option<MutexGuard<'a, ()>>,
+}
+
 impl Client {
     pub fn new(heard: Arc<Notify>) -> Self {
         let (express, unhurried, claim, greeting, motion, signs) = Default::default();
-        Self { idle: Mutex::default(), express, unhurried, claim, greeting, heard, motion, signs }
+        let word_room = Semaphore::new(limits::MAIL_WORD_BYTES);
+        Self {
+            idle: Mutex::default(),
+            express,
+            unhurried,
+            claim,
+            word_room,
+            greeting,
+            heard,
+            motion,
+            signs,
+        }
     }
 
     /// Whether the hub has sent anything from `since` on, and since it was last dialled.
@@ -118,76 +177,229 @@ impl Client {
         Some(alarms.as_ref()?.has_news(dossier, known?))
     }
 
-    pub async fn ask(
-        &self,
+    /// Makes a request, on the link or by a connection. The `echo` gets as much of a reply on the link as has come.
+    pub async fn ask<A: Future, P: Future>(
+        self: &Arc<Self>,
         endpoint: &Endpoint,
         hub: &Hub,
         request: &Request,
+        Haste { lane, is_awaited, is_pressing }: Haste<impl Fn() -> A, impl Fn() -> P>,
+        echo: Option<&watch::Sender<Vec<u8>>>,
     ) -> Result<Reply, MailError> {
-        self.ask_or_overtake(endpoint, hub, request, std::future::pending()).await
+        let (frame, signs) = (request.encode(), *self.signs.borrow());
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < limits::MAIL_LULL);
+        let is_long = matches!(request, Request::Fetch { .. }) && is_recent(signs.referred_at);
+        let mut has_broken = false;
+        while !is_long && let Some(errand) = endpoint.ask_desk(hub, lane, frame.clone()) {
+            // After a lull the hub may be gone. Its alarms are the one answer that it gives however busy it is.
+            let is_lull = !is_recent(signs.connected_at.max(signs.replied_at));
+            if (is_lull || has_broken) && self.silent_since().is_none() {
+                self.put_question(endpoint, hub);
+            }
+            let turn = async {
+                self.await_link_for_request(endpoint, hub).await?;
+                self.take_turn(endpoint, hub, is_awaited(), is_pressing()).await
+            };
+            tokio::select! {
+                biased;
+                () = errand.taken() => {}
+                turn = Box::pin(turn) => {
+                    drop(errand);
+                    return Box::pin(self.ask_directly(endpoint, hub, frame, turn?)).await;
+                }
+            }
+            let mut note_arrival = self.arrivals();
+            echo.inspect(|it| it.send_modify(Vec::clear));
+            let reply = errand.reply(|bytes| {
+                echo.inspect(|it| it.send_modify(|copy| errand.extend_copy(copy)));
+                if note_arrival(bytes) {
+                    self.motion.step();
+                }
+            });
+            match self.motion.unless_stalled(limits::MAIL_STALL, reply).await {
+                Some(Ok(reply)) => return decode(&reply),
+                Some(Err(Unserved::Referred)) if !request.is_adding() => {
+                    self.signs.send_modify(|it| it.referred_at = Some(Instant::now()));
+                }
+                Some(Err(Unserved::Broken)) if !std::mem::replace(&mut has_broken, true) => {
+                    continue;
+                }
+                Some(Err(Unserved::Referred)) => {}
+                Some(Err(Unserved::Broken)) | None => return Err(MailError::Interrupted),
+            }
+            break;
+        }
+        let turn = Box::pin(self.take_turn(endpoint, hub, is_awaited(), is_pressing())).await?;
+        Box::pin(self.ask_directly(endpoint, hub, frame, turn)).await
     }
 
-    /// As [`Client::ask`], but the request stops waiting for its turn once it `is_pressing`.
-    pub async fn ask_or_overtake(
-        &self,
+    /// Resolves once a request that the link has not taken had better be dialled: if the hub's port is out of reach,
+    /// or if a dial has been answered and the link has still had its time.
+    async fn await_link_for_request(
+        self: &Arc<Self>,
         endpoint: &Endpoint,
         hub: &Hub,
-        request: &Request,
-        is_pressing: impl Future<Output = ()>,
-    ) -> Result<Reply, MailError> {
-        let frame = request.encode();
-        let mut idle = tokio::select! {
+    ) -> Result<(), MailError> {
+        let began = Instant::now();
+        let is_heard =
+            || self.signs.borrow().dialled_at.is_some_and(|at| at.elapsed() < limits::MAIL_POLL);
+        loop {
+            await_link(endpoint, hub, Duration::ZERO).await;
+            let has_failed = !endpoint.hubs().contains(&(hub.clone(), HubState::Connecting));
+            let is_overdue = began.elapsed() >= limits::MAIL_LINKED_HUB_PATIENCE;
+            if !endpoint.is_hub_there(hub) || (is_heard() && (has_failed || is_overdue)) {
+                return Ok(());
+            } else if began.elapsed() >= limits::MAIL_LATE_LINK_PATIENCE {
+                return Err(MailError::NoAnswer);
+            }
+            if has_failed || is_overdue {
+                tokio::spawn(self.clone().probe(endpoint.clone(), hub.clone()));
+            }
+            sleep(limits::MAIL_LINK_REVIEW).await;
+        }
+    }
+
+    async fn take_turn(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        hub: &Hub,
+        is_awaited: impl Future,
+        is_pressing: impl Future,
+    ) -> Result<Turn<'_>, MailError> {
+        let unhurried = tokio::select! {
+            biased;
+            _ = is_awaited => None,
+            turn = self.unhurried.lock() => Some(turn),
+        };
+        let mut place = tokio::select! {
             biased;
             idle = self.idle.lock() => idle,
             express = async { is_pressing.await; self.express.lock().await } => express,
         };
-        // A request that is abandoned takes its connection with it. One that was left idle may have
-        // been closed by now, so a failure on it is not final.
-        if let Some(connection) = idle.take()
-            && let Ok(reply) = self.exchange(&connection, hub, frame.clone()).await
-        {
-            *idle = Some(connection);
-            return Ok(reply);
-        }
+        // A request that is abandoned takes its connection with it.
+        let (is_new, connection) = match place.take() {
+            Some(connection) => (false, connection),
+            None => (true, self.dial(endpoint, hub).await?),
+        };
+        Ok(Turn { connection, is_new, place, _unhurried: unhurried })
+    }
+
+    async fn ask_directly(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        hub: &Hub,
+        frame: Vec<u8>,
+        Turn { mut connection, mut is_new, mut place, _unhurried }: Turn<'_>,
+    ) -> Result<Reply, MailError> {
         let mut may_redial = true;
         loop {
-            let connection = self.dial(endpoint, hub).await.map_err(|error| match error {
-                DialError::OtherVersion => MailError::OtherVersion,
-                _ => MailError::NoAnswer,
-            })?;
             match self.exchange(&connection, hub, frame.clone()).await {
+                // One that was left idle may have been closed by now.
+                Err(_) if !is_new => {}
                 // The transport gives up a connection whose handshake lost a packet, or whose data is stuck.
                 Err(_) if connection.was_given_up() && std::mem::take(&mut may_redial) => {}
-                reply => return reply.inspect(|_| *idle = Some(connection)),
+                reply => return reply.inspect(|_| *place = Some(connection)),
             }
+            (connection, is_new) = (self.dial(endpoint, hub).await?, true);
         }
     }
 
-    /// Asks for the alarms afresh, unless a dial that began no earlier than `since` is still unanswered.
-    /// Gives the time of asking. It uses a connection of its own, so that no long request is in the way.
+    /// Asks for the alarms afresh, unless a question that was put no earlier than `since` is still unanswered.
+    /// Gives the time of asking. No long request is in its way.
     pub fn ask_for_alarms(
         self: &Arc<Self>,
         endpoint: &Endpoint,
-        route: &Route,
+        hub: &Hub,
         since: Instant,
     ) -> Instant {
-        if let Some(asked_at) = self.signs.borrow().unanswered.filter(|&at| at >= since) {
-            return asked_at;
-        }
+        let unanswered = self.signs.borrow().unanswered.filter(|&at| at >= since);
+        unanswered.unwrap_or_else(|| self.put_question(endpoint, hub))
+    }
+
+    /// Asks for the alarms on the link, and by a dial too if that is down or slow.
+    fn put_question(self: &Arc<Self>, endpoint: &Endpoint, hub: &Hub) -> Instant {
         let asked_at = Instant::now();
         self.signs.send_modify(|it| {
             it.unanswered = None;
             it.note_dial(asked_at);
         });
-        let (client, endpoint, hub) = (self.clone(), endpoint.clone(), route.hub.clone());
-        // A caller who makes no request stays a stranger, whose next dial the hub may not answer.
-        let nothing = Request::Fetch { mailbox: MailboxId::of(route.dossier), serials: Vec::new() };
+        let errand = endpoint.ask_desk(hub, Lane::Alarms, Vec::new());
+        let (client, endpoint, hub) = (self.clone(), endpoint.clone(), hub.clone());
         tokio::spawn(async move {
-            let Ok(connection) = client.dial(&endpoint, &hub).await else { return };
-            let request = client.exchange(&connection, &hub, nothing.encode());
-            _ = timeout(limits::MAIL_ANSWER_PATIENCE, request).await;
+            let hear =
+                async |errand: Option<Errand>| client.hear_alarms(errand.as_ref(), asked_at).await;
+            let on_link = async {
+                // The link that follows a broken one is asked too.
+                if hear(errand).await.is_none() {
+                    hear(endpoint.ask_desk(&hub, Lane::Alarms, Vec::new())).await?;
+                }
+                Some(())
+            };
+            let by_dial = async {
+                await_link(&endpoint, &hub, limits::MAIL_QUESTION_HEAD_START).await;
+                let is_noticed =
+                    || client.greeting.borrow().as_ref().is_some_and(|it| it.0 >= asked_at);
+                while asked_at.elapsed() < limits::MAIL_REMOVAL_PATIENCE {
+                    if !endpoint.is_hub_there(&hub) {
+                        let connection =
+                            Box::pin(client.connect(endpoint.dial_mailboxes(&hub))).await;
+                        return client.make_known(&connection.ok()?, &hub).await;
+                    } else if !is_noticed() {
+                        Box::pin(client.clone().probe(endpoint.clone(), hub.clone())).await;
+                    }
+                    sleep(limits::MAIL_LINK_REVIEW).await;
+                }
+                None
+            };
+            let mut by_dial = std::pin::pin!(by_dial);
+            tokio::select! {
+                biased;
+                heard = on_link => if heard.is_none() { by_dial.await; },
+                _ = &mut by_dial => {}
+            }
         });
         asked_at
+    }
+
+    /// Gives a hub whose link is late one short dial, unless it has had one lately. Something other than the hub
+    /// may be accepting the link's connections.
+    async fn probe(self: Arc<Self>, endpoint: Endpoint, hub: Hub) -> Option<()> {
+        self.signs.send_if_modified(SignsOfLife::begin_probe).then_some(())?;
+        let dial = self.connect(endpoint.dial_mailboxes_directly(&hub));
+        let connection = timeout(limits::MAIL_PROBE, dial).await.ok()?.ok()?;
+        if !endpoint.hubs().contains(&(hub.clone(), HubState::Connected)) {
+            self.signs.send_modify(|it| it.probes = None);
+        }
+        self.make_known(&connection, &hub).await
+    }
+
+    /// A caller who makes no request stays a stranger, whose next dial the hub may not answer.
+    async fn make_known(&self, connection: &Connection, hub: &Hub) -> Option<()> {
+        let nothing =
+            Request::Fetch { mailbox: MailboxId([0; 32]), serials: Vec::new(), hashes: Vec::new() };
+        let request = Box::pin(self.exchange(connection, hub, nothing.encode()));
+        timeout(limits::MAIL_ANSWER_PATIENCE, request).await.ok()?.ok().map(drop)
+    }
+
+    /// Waits for the answer to a question for alarms that was put on the link.
+    async fn hear_alarms(&self, errand: Option<&Errand>, asked_at: Instant) -> Option<()> {
+        let reply = errand?.reply(|_| self.note_greeting(asked_at, None)).await.ok()?;
+        self.note_greeting(asked_at, Some(Alarms::decode(&reply)?));
+        Some(())
+    }
+
+    /// Notes that the hub has noticed the question that was put at this time, or has answered it.
+    fn note_greeting(&self, asked_at: Instant, alarms: Option<Alarms>) {
+        let is_answer = alarms.is_some();
+        self.greeting.send_modify(|latest| match latest {
+            Some((at, known)) if *at > asked_at && (known.is_some() || !is_answer) => {}
+            Some((at, _)) if *at == asked_at && !is_answer => {}
+            _ => *latest = Some((asked_at, alarms)),
+        });
+        match is_answer {
+            true => self.heard.notify_waiters(),
+            false => self.signs.send_modify(|it| it.connected_at = it.note_answer()),
+        }
     }
 
     /// Closes the connections that no request is using.
@@ -196,25 +408,56 @@ impl Client {
         unused.iter().flatten().for_each(|connection| connection.close("no longer needed"));
     }
 
-    async fn dial(&self, endpoint: &Endpoint, hub: &Hub) -> Result<Connection, DialError> {
+    /// Makes a connection for a request. That is dropped if the link takes the request first, so the link is
+    /// asked for the alarms too.
+    async fn dial(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        hub: &Hub,
+    ) -> Result<Connection, MailError> {
+        let (client, asked_at) = (self.clone(), Instant::now());
+        let errand = endpoint.ask_desk(hub, Lane::Alarms, Vec::new());
+        tokio::spawn(timeout(limits::MAIL_REMOVAL_PATIENCE, async move {
+            client.hear_alarms(errand.as_ref(), asked_at).await
+        }));
+        self.connect(endpoint.dial_mailboxes(hub)).await.map_err(|error| match error {
+            DialError::OtherVersion(age) => MailError::OtherVersion(age),
+            _ => MailError::NoAnswer,
+        })
+    }
+
+    async fn connect(
+        self: &Arc<Self>,
+        dial: impl Future<Output = Result<Connection, DialError>>,
+    ) -> Result<Connection, DialError> {
         let began = Instant::now();
         self.signs.send_modify(|it| it.note_dial(began));
-        let connection = endpoint.dial_mailboxes(hub).await?;
-        self.greeting.send_replace(Some((began, None)));
-        self.signs.send_modify(|it| it.connected_at = it.note_answer());
-        let (asked, greeting, heard) =
-            (connection.clone(), self.greeting.clone(), self.heard.clone());
+        let connection = dial.await?;
+        self.signs.send_modify(|it| it.dialled_at = Some(Instant::now()));
+        self.note_greeting(began, None);
+        let (asked, client) = (connection.clone(), self.clone());
         tokio::spawn(timeout(limits::MAIL_ANSWER_PATIENCE, async move {
             let alarms = Alarms::decode(&asked.answer().await?)?;
-            greeting.send_modify(|latest| {
-                if let Some((_, place)) = latest.as_mut().filter(|(dialled, _)| *dialled == began) {
-                    *place = Some(alarms);
-                }
-            });
-            heard.notify_waiters();
+            client.note_greeting(began, Some(alarms));
             Some(())
         }));
         Ok(connection)
+    }
+
+    /// What notes each arrival of some bytes of one reply, and says whether that has made a step.
+    fn arrivals(&self) -> impl FnMut(usize) -> bool {
+        let mut step_bytes = 0;
+        move |bytes| {
+            step_bytes += bytes;
+            let is_step = step_bytes >= limits::MAIL_REPLY_STEP_BYTES;
+            self.signs.send_modify(|it| {
+                it.replied_at = it.note_answer();
+                if is_step {
+                    (it.stepped_at, step_bytes) = (it.replied_at, 0);
+                }
+            });
+            is_step
+        }
     }
 
     async fn exchange(
@@ -223,16 +466,8 @@ impl Client {
         hub: &Hub,
         frame: Vec<u8>,
     ) -> Result<Reply, MailError> {
-        let mut step_bytes = 0;
-        let mut note_arrival = |bytes: usize| {
-            step_bytes += bytes;
-            self.signs.send_modify(|it| {
-                it.replied_at = it.note_answer();
-                if step_bytes >= limits::MAIL_REPLY_STEP_BYTES {
-                    (it.stepped_at, step_bytes) = (it.replied_at, 0);
-                }
-            });
-        };
+        let mut arrivals = self.arrivals();
+        let mut note_arrival = |bytes| _ = arrivals(bytes);
         let exchange = async {
             let (mut sender, mut receiver) = connection.open_stream().await.ok()?;
             sender.report_to(&self.motion);
@@ -243,7 +478,26 @@ impl Client {
             reply.inspect(|_| note_arrival(0))
         };
         let reply = self.motion.unless_stalled(limits::MAIL_STALL, exchange).await.flatten();
-        Reply::decode(&reply.ok_or(MailError::Interrupted)?)
-            .map_err(|_| VisitError::OutOfTurn.into())
+        decode(&reply.ok_or(MailError::Interrupted)?)
     }
+}
+
+/// Gives a link that is being made its time, which is `patience` if the hub's port has accepted it.
+async fn await_link(endpoint: &Endpoint, hub: &Hub, patience: Duration) {
+    let (began, mut changes) = (Instant::now(), endpoint.changes());
+    loop {
+        let patience = match endpoint.is_hub_there(hub) {
+            true => patience,
+            false if endpoint.hubs().contains(&(hub.clone(), HubState::Connecting)) => {
+                limits::MAIL_LINK_HEAD_START
+            }
+            false => return,
+        };
+        let Some(rest) = patience.checked_sub(began.elapsed()) else { return };
+        _ = timeout(rest.min(limits::MAIL_LINK_HEAD_START), changes.recv()).await;
+    }
+}
+
+fn decode(reply: &[u8]) -> Result<Reply, MailError> {
+    Reply::decode(reply).map_err(|_| VisitError::OutOfTurn.into())
 }

@@ -2,7 +2,8 @@
 //! a removal which was left at one is enforced before anything is sent.
 //!
 //! Whatever sends to a peer takes a [`Clearance`], which only [`Peer::clear`] gives. A post of packs to
-//! one hub waits for the others in the same way, in every round of visits.
+//! one hub waits for the others in the same way, in every round of visits. Receiving needs no hub: behind a gate
+//! that stays shut, a session [begins all the same](Peer::clear_for_session), and only asks.
 
 use std::{
     collections::BTreeMap,
@@ -19,15 +20,26 @@ use super::{
     hearing::{Hearing, Word, within_last},
     route::Route,
 };
-use crate::{OpenDossier, Peer, limits, network::send_queues::SendQueues, peer::Slot};
+use crate::{
+    OpenDossier, Peer, dossier::sending::Sender, limits, network::send_queues::SendQueues,
+    peer::Slot,
+};
 
 /// Proof that a dossier's hubs have been heard on this network, or have had their time to answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Clearance {
     dossier: OpId,
+    scope: Scope,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scope {
     /// Half a first copy has no work to send, may not know its hubs, and must not be kept from the
     /// other half. So it is cleared without them, but only for as long as it stays a half.
-    is_for_half_copy: bool,
+    HalfCopy,
+    /// The gate is still shut. A member is told what this copy holds and lacks, and is sent no operation.
+    Asking,
+    Whole,
 }
 
 impl Clearance {
@@ -50,33 +62,43 @@ impl Clearance {
     /// Has the session with `remote` send under this clearance from now on.
     pub fn apply_to_session(self, open: &mut OpenDossier, remote: Key) {
         debug_assert_eq!(self.dossier, open.dossier().id());
-        match self.is_for_half_copy {
-            true => open.sender.cleared_for_half_copy.insert(remote),
-            false => open.sender.cleared_for_half_copy.remove(&remote),
-        };
+        let Sender { cleared_for_half_copy, only_asked, .. } = &mut open.sender;
+        for (scope, peers) in
+            [(Scope::HalfCopy, cleared_for_half_copy), (Scope::Asking, only_asked)]
+        {
+            _ = if self.scope == scope { peers.insert(remote) } else { peers.remove(&remote) };
+        }
     }
 
-    /// Waits for the clearance that must follow this one when the copy is complete, if one must.
+    /// Whether it lets everything be sent.
+    pub fn is_whole(self) -> bool {
+        self.scope == Scope::Whole
+    }
+
+    /// Waits for the next clearance of a session that has this one, unless this is whole.
     pub async fn successor(self, peer: &Peer) -> Option<Self> {
-        self.is_for_half_copy.then_some(())?;
-        loop {
-            let completion = peer.0.mail_heard.notified();
-            match peer.clear(self.dossier).await? {
-                Self { is_for_half_copy: true, .. } => completion.await,
-                whole => return Some(whole),
-            }
+        match self.scope {
+            Scope::Whole => None,
+            Scope::Asking => peer.clear(self.dossier).await,
+            Scope::HalfCopy => loop {
+                let completion = peer.0.mail_heard.notified();
+                match peer.clear_for_session(self.dossier).await? {
+                    Self { scope: Scope::HalfCopy, .. } => completion.await,
+                    next => return Some(next),
+                }
+            },
         }
     }
 
     /// What to tell someone who is dialling, ahead of any session.
     pub fn preview(self, open: &OpenDossier, caller: Key) -> Option<Preview> {
         debug_assert_eq!(self.dossier, open.dossier().id());
-        open.replica.preview_for(caller).filter(|_| !self.is_for_half_copy)
+        open.replica.preview_for(caller).filter(|_| self.is_whole())
     }
 
     /// Whether `remote` may be told of the dossier's exhibits, or sent one, at this moment.
     pub fn lets_exhibits_reach(self, peer: &Peer, remote: Key) -> bool {
-        let summary = peer.state().summary(self.dossier).filter(|_| !self.is_for_half_copy);
+        let summary = peer.state().summary(self.dossier).filter(|_| self.is_whole());
         summary.is_some_and(|it| !it.is_withholding && it.is_member(remote))
     }
 }
@@ -107,6 +129,21 @@ impl Peer {
     /// Waits until no removal can be waiting for a dossier at a hub that answers. There is no clearance
     /// for one that cannot be loaded to say which hubs it has.
     pub(crate) async fn clear(&self, id: OpId) -> Option<Clearance> {
+        self.clear_unless(id, || false).await
+    }
+
+    /// The same, but no longer than a silent hub would be waited for. A hub that is slow with a removal must not
+    /// keep a laptop from its colleagues' work, among which that removal probably is.
+    pub(crate) async fn clear_for_session(&self, id: OpId) -> Option<Clearance> {
+        let is_overdue = |route: &Arc<Route>| {
+            let gate = route.gate.lock().unwrap_or_else(PoisonError::into_inner);
+            gate.as_ref()
+                .is_some_and(|it| it.hearing.since.elapsed() >= limits::MAIL_LINKED_HUB_PATIENCE)
+        };
+        self.clear_unless(id, || self.routes_to_hear(id).iter().all(is_overdue)).await
+    }
+
+    async fn clear_unless(&self, id: OpId, may_ask: impl Fn() -> bool) -> Option<Clearance> {
         let endpoint = self.0.endpoint.get()?;
         if self.state().summary(id).is_none() {
             self.with(id, |_| ()).await.ok()?;
@@ -114,11 +151,13 @@ impl Peer {
         while self.state().summary(id)?.complete {
             let news = self.0.mail_heard.notified();
             if !self.holds_peers_back(endpoint, id) {
-                return Some(Clearance { dossier: id, is_for_half_copy: false });
+                return Some(Clearance { dossier: id, scope: Scope::Whole });
+            } else if may_ask() {
+                return Some(Clearance { dossier: id, scope: Scope::Asking });
             }
             _ = timeout(limits::MAIL_REVIEW, news).await;
         }
-        Some(Clearance { dossier: id, is_for_half_copy: true })
+        Some(Clearance { dossier: id, scope: Scope::HalfCopy })
     }
 
     /// Whether members may be told of each other's addresses at this moment. If they may not yet, the

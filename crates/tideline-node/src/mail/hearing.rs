@@ -5,14 +5,18 @@
 //! times the hub only from the moment at which it was asked.
 
 use std::{
+    future::pending,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use tideline_net::Endpoint;
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
-use super::{MailError, route::Route};
+use super::{MailError, route::Route, word};
 use crate::{Peer, limits};
 
 /// What a hub has said so far.
@@ -66,7 +70,7 @@ impl Hearing {
         }
         let last = route.progress.borrow().last.filter(|it| it.began >= self.since);
         match last.and_then(|it| Some((it.began, it.failure?))) {
-            Some((_, MailError::OtherVersion | MailError::Visit(_))) => return Word::Failed,
+            Some((_, MailError::OtherVersion(_) | MailError::Visit(_))) => return Word::Failed,
             Some(_) if self.failures.len() >= limits::MAIL_TRIES => return Word::Failed,
             Some((began, MailError::Interrupted)) if !self.failures.contains(&began) => {
                 self.failures.push(began);
@@ -75,7 +79,7 @@ impl Hearing {
             _ => {}
         }
         if !route.client.has_answered(self.alive_since) {
-            let ask = || route.client.ask_for_alarms(endpoint, route, self.since);
+            let ask = || route.client.ask_for_alarms(endpoint, &route.hub, self.since);
             return Word::Silent(self.asked_at.get_or_insert_with(ask).elapsed());
         }
         self.asked_at = None;
@@ -101,7 +105,17 @@ async fn read(peer: Peer, route: Arc<Route>, since: Instant, ready_at: Arc<OnceL
         while route.client.expects_alarms() && !route.is_heard_since(since) {
             sleep(limits::MAIL_REVIEW).await;
         }
-        peer.listen(&route, since, || _ = ready_at.set(Instant::now())).await
+        // A hub that dawdles over that must not stop the clock.
+        let mut progress = route.progress.subscribe();
+        _ = timeout(limits::MAIL_ANSWER_PATIENCE, progress.wait_for(|it| !it.is_asking)).await;
+        let asking = async {
+            word::ask_beside_reading(&peer, &route, since).await;
+            pending().await
+        };
+        tokio::select! {
+            read = peer.listen(&route, since, || _ = ready_at.set(Instant::now())) => read,
+            never = asking => never,
+        }
     };
     tokio::select! {
         _ = reading => {}

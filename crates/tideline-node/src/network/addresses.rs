@@ -41,6 +41,16 @@ impl Record {
         tideline_core::verify(self.key, &message, &self.signature)
     }
 
+    /// Leaves out the forged. Checking them all together takes under half the time.
+    pub fn retain_genuine(records: &mut Vec<Self>) {
+        let claim = |it: &Self| {
+            (it.key, Self::message(it.serial, &it.addresses, it.relay.as_ref()), it.signature)
+        };
+        if records.len() < 3 || !tideline_core::verify_all(records.iter().map(claim)) {
+            records.retain(Self::is_genuine);
+        }
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put(&self.key.0);
         out.put_number(self.serial);
@@ -169,6 +179,13 @@ impl AddressBook {
         }
     }
 
+    /// Whether accepting a record may change which hubs are used, or who is sought there.
+    pub fn bears_on_hubs(&self, Record { key, relay, .. }: &Record) -> bool {
+        !self.knows(*key)
+            || relay.as_ref() != self.recorded_relay(*key)
+            || self.relays.contains_key(key)
+    }
+
     pub fn watch(&self) -> watch::Receiver<u64> {
         self.edition.subscribe()
     }
@@ -184,6 +201,10 @@ impl AddressBook {
         let others = others.filter(|&key| key != me).filter_map(fresh);
         let others = others.choose_multiple(&mut rand::rng(), limits::GOSSIP_RECORDS - 1);
         fresh(me).into_iter().chain(others).map(|(record, _)| record.clone()).collect()
+    }
+
+    pub fn record_count(&self) -> usize {
+        self.records.len()
     }
 
     pub fn record(&self, key: Key) -> Option<&Record> {

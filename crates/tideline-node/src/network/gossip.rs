@@ -6,12 +6,11 @@
 //!
 //! Addresses wait for the dossier's hubs to be heard, as text does: the partner may have been removed.
 
-use std::time::Duration;
-
 use tideline_core::{
     Key, Malformed, OpId,
     codec::{Put, Reader},
 };
+use tideline_net::{PING_PERIOD, next_ping};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout},
@@ -64,7 +63,7 @@ impl Gossip {
             while !self.peer.is_clear(self.dossier) {
                 _ = timeout(limits::GOSSIP_PAUSE, self.peer.0.mail_heard.notified()).await;
             }
-            self.next_offer = Instant::now() + self.pause();
+            self.next_offer = self.next_turn();
             self.offered = Some(*self.edition.borrow());
             if let Some(frame) = self.offer(offered, false) {
                 return frame;
@@ -72,10 +71,16 @@ impl Gossip {
         }
     }
 
-    /// Every partner passes on the same news, so the more there are, the less often each need do it.
-    fn pause(&self) -> Duration {
+    /// Every partner passes on the same news, so the more there are, the less often each need do it. In a
+    /// crowd it goes with the summaries and the pings.
+    fn next_turn(&self) -> Instant {
         let partners = self.peer.state().dossiers.get(&self.dossier).map(|it| it.streams.len());
-        limits::GOSSIP_PAUSE * partners.unwrap_or_default().clamp(1, limits::ENOUGH_STREAMS) as u32
+        let partners = partners.unwrap_or_default().clamp(1, limits::ENOUGH_STREAMS) as u32;
+        let alone = Instant::now() + limits::GOSSIP_PAUSE * partners;
+        let together = next_ping() - limits::TURN_LEAD;
+        let mut turns = std::iter::successors(Some(together), |&it| Some(it + PING_PERIOD));
+        let is_crowd = limits::GOSSIP_PAUSE * partners >= PING_PERIOD;
+        turns.find(|&it| it + PING_PERIOD / 2 >= alone).filter(|_| is_crowd).unwrap_or(alone)
     }
 
     /// A frame of records, learned after an edition if one is given. There is none for a non-member.
@@ -108,12 +113,16 @@ impl Gossip {
             let Some(summary) = state.summary(self.dossier) else { return Ok(None) };
             records.retain(|record| summary.is_member(record.key) && state.book.is_news(record));
         }
-        records.retain(Record::is_genuine);
+        Record::retain_genuine(&mut records);
         let is_unheard_of = |record: &&Record| !self.peer.state().book.knows(record.key);
         let is_curious = records.iter().filter(is_unheard_of).count() > limits::GOSSIP_RECORDS / 8;
         if !records.is_empty() {
+            let are_hubs_outdated =
+                records.iter().any(|it| self.peer.state().book.bears_on_hubs(it));
             records.into_iter().for_each(|record| self.peer.state().book.accept(record));
-            self.peer.update_hubs_soon();
+            if are_hubs_outdated {
+                self.peer.update_hubs_soon();
+            }
             self.peer.reconsider_partners();
         }
         let may_answer = (wants_more || is_curious) && self.peer.is_clear(self.dossier);

@@ -74,7 +74,7 @@ fn missing_streams(state: &State) -> Vec<(OpId, Link)> {
 }
 
 async fn run(peer: Peer, link: Link, id: OpId) {
-    let rest = match stream::open_incidental(peer.clone(), link, id).await {
+    let rest = match stream::open_marked(peer.clone(), link, id, MARK).await {
         // They open one themselves once they have the dossier, or have heard of us.
         Ending::Refused => limits::RETRY_ABSENT,
         Ending::Other => limits::LASTING_CONNECTION,

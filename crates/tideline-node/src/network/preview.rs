@@ -49,8 +49,11 @@ pub(super) async fn answer_requests(peer: Peer, endpoint: Endpoint) {
     while let Some(question) = endpoint.next_question().await {
         let Some(request) = members_request(&peer, &question) else { continue };
         let (caller, asked_at) = (Key(question.caller), question.asked_at);
-        let check = move || (replays.is_new(caller, asked_at, SystemTime::now()), replays);
-        let Ok((is_new, checked)) = spawn_blocking(check).await else { return };
+        let now = SystemTime::now();
+        let may_block = replays.may_block(asked_at, now);
+        let check = move || (replays.is_new(caller, asked_at, now), replays);
+        let checked = if may_block { spawn_blocking(check).await } else { Ok(check()) };
+        let Ok((is_new, checked)) = checked else { return };
         replays = checked;
         if is_new && may_have_news(&peer, &request) {
             tokio::spawn(answer(peer.clone(), request.dossier, question));
@@ -63,7 +66,7 @@ fn members_request(peer: &Peer, question: &Question) -> Option<PreviewRequest> {
     let request = PreviewRequest::decode(&question.bytes).ok()?;
     let (state, caller) = (peer.state(), Key(question.caller));
     let is_member = state.summary(request.dossier)?.is_member(caller);
-    (is_member && state.turned_away != Some(caller)).then_some(request)
+    (is_member && !state.turned_away.contains(&caller)).then_some(request)
 }
 
 fn may_have_news(peer: &Peer, request: &PreviewRequest) -> bool {

@@ -43,6 +43,11 @@ impl Replays {
         asked_at < now.max(self.horizon) || self.save_horizon(asked_at + limits::QUESTIONS_AHEAD)
     }
 
+    /// Whether [`Replays::is_new`] may have to write.
+    pub fn may_block(&self, asked_at: SystemTime, now: SystemTime) -> bool {
+        asked_at >= now.max(self.horizon)
+    }
+
     fn save_horizon(&mut self, horizon: SystemTime) -> bool {
         let seconds = horizon.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let is_saved = self.records.put(record::QUESTIONS, &seconds.to_le_bytes()).is_ok();

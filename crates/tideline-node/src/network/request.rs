@@ -381,7 +381,7 @@ impl Peer {
     /// by another key at an address that the peer has left.
     async fn meet_at(&self, id: OpId, key: Key, addresses: &[SocketAddr]) -> Result<Link, Error> {
         let link = match self.meet(id, key).await {
-            Err(error @ Error::Dial(DialError::Failed(_) | DialError::OtherVersion))
+            Err(error @ Error::Dial(DialError::Failed(_) | DialError::OtherVersion(_)))
                 if !addresses.is_empty() =>
             {
                 return self.dial_exactly(key, addresses).await.ok_or(error);

@@ -9,6 +9,8 @@
 //! | The user's edits are provisional until an admin's own peer says that it holds them. | An admin not met since |
 //! | More members can be found than at the last turn, and they may be a group apart. | Anyone |
 //! | Once in a while, none: all the present partners may be withholding. | Anyone |
+//!
+//! On an overloaded machine all but the first wait for its [slack](crate::strain).
 
 use std::time::{Duration, Instant};
 
@@ -28,17 +30,22 @@ pub(super) struct Rotation {
     next_shuffle: Option<Instant>,
     /// How many members could be found at the last turn.
     findable: Option<usize>,
+    /// When a turn last went to an admin.
+    admin_dialled_at: Option<Instant>,
+    /// When a turn was last open to every reason, or else when the turns began.
+    rested_since: Option<Instant>,
 }
 
 impl Rotation {
     /// Whether a turn has come. If it has, the next is set.
-    pub fn is_due(&mut self, is_open: bool, slack: Duration, now: Instant) -> bool {
+    pub fn is_due(&mut self, is_open: bool, now: Instant) -> bool {
         let period = if is_open { limits::ROTATION_OPEN } else { limits::ROTATION_CLOSED };
-        let is_due = self.next_turn.is_some_and(|turn| turn + slack * limits::CHORE_SLACKS <= now);
+        let is_due = self.next_turn.is_some_and(|turn| turn <= now);
         if is_due || self.next_turn.is_none_or(|turn| turn > now + 2 * period) {
             self.next_turn = Some(now + about(period));
         }
         self.next_shuffle.get_or_insert_with(|| now + about(limits::SHUFFLE));
+        self.rested_since.get_or_insert(now);
         is_due
     }
 
@@ -51,19 +58,29 @@ impl Rotation {
         candidates: &[Key],
         is_present: &dyn Fn(Key) -> bool,
     ) -> Option<Key> {
-        let has_found_more = self.findable.replace(findable).is_some_and(|was| was < findable);
         // A hub can lie, so those whom it says are present are preferred only half the time.
         let draw = |is_wanted: &dyn Fn(&Key) -> bool| {
             let (rng, wanted) = (&mut rand::rng(), || candidates.iter().copied().filter(is_wanted));
             let present = wanted().filter(|&key| is_present(key)).choose(rng);
             present.filter(|_| rng.random()).or_else(|| wanted().choose(rng))
         };
+        let unreached = || draw(&|key| state.contacts.get(key).is_some_and(|it| it.is_unreached));
+        let pause = state.strain.slack * limits::CHORE_SLACKS;
+        if self.rested_since.is_some_and(|since| since.elapsed() < pause) {
+            return unreached();
+        }
+        self.rested_since = Some(Instant::now());
+        let has_found_more = self.findable.replace(findable).is_some_and(|was| was < findable);
         let shuffles =
             has_found_more || self.next_shuffle.take_if(|at| *at <= Instant::now()).is_some();
+        // Everyone who writes visits the admins, so the more members, the longer each must wait.
+        let rest = limits::ADMIN_REST_A_MEMBER * findable as u32;
+        let has_rested = self.admin_dialled_at.is_none_or(|at| at.elapsed() >= rest);
         draw(&|key| slot.unmet_admins.contains(key))
-            .filter(|_| rand::random())
+            .filter(|_| has_rested && rand::random())
+            .inspect(|_| self.admin_dialled_at = Some(Instant::now()))
             .or_else(|| draw(&|_| shuffles))
-            .or_else(|| draw(&|key| state.contacts.get(key).is_some_and(|it| it.is_unreached)))
+            .or_else(unreached)
     }
 }
 
@@ -101,6 +118,30 @@ mod tests {
         let mut state = State::default();
         state.contacts.entry(ABSENT).or_default().is_unreached = true;
         assert_eq!(dials(Rotation::default, &state, &Slot::default()), [ABSENT; 200]);
+    }
+
+    #[test]
+    fn an_overloaded_peer_puts_off_every_turn_but_those_that_may_heal_a_split() {
+        let (mut state, mut slot, now) = (State::default(), Slot::default(), Instant::now());
+        state.strain.slack = Duration::from_secs(3600);
+        slot.unmet_admins.insert(ADMIN);
+        let due = || {
+            let mut rotation = Rotation { next_shuffle: Some(now), ..Rotation::default() };
+            assert!(!rotation.is_due(true, now));
+            assert!(rotation.is_due(true, now + 2 * limits::ROTATION_OPEN));
+            rotation
+        };
+        assert_eq!(dials(due, &state, &slot), []);
+        state.contacts.entry(ABSENT).or_default().is_unreached = true;
+        assert_eq!(dials(due, &state, &slot), [ABSENT; 200]);
+    }
+
+    #[test]
+    fn in_a_crowd_a_writer_who_has_just_met_an_admin_dials_none_for_a_while() {
+        let (mut slot, mut rotation) = (Slot::default(), Rotation::default());
+        slot.unmet_admins.insert(ADMIN);
+        let turn = |_| rotation.replacement(&State::default(), &slot, 250, &[ADMIN], &|_| false);
+        assert_eq!((0..200).filter_map(turn).count(), 1);
     }
 
     #[test]

@@ -39,15 +39,41 @@ impl Item {
         }
     }
 
+    fn is_heavy_pack(&self) -> bool {
+        matches!(self, Self::Message(Message::Pack { .. }))
+            && self.size_bytes() >= limits::HEAVY_FRAME_BYTES
+    }
+
     async fn encode(self) -> Option<Vec<u8>> {
-        let is_heavy = self.size_bytes() >= limits::HEAVY_FRAME_BYTES;
+        // Thousands of notices take as long to compress as a pack.
+        let is_heavy = self.is_heavy_pack() || self.size_bytes() > limits::QUEUED_BYTES / 8;
         match self {
             Self::Frame(frame) => Some(frame),
-            Self::Message(message @ Message::Pack { .. }) if is_heavy => {
+            Self::Message(message) if is_heavy => {
                 tokio::task::spawn_blocking(move || message.encode()).await.ok()
             }
             Self::Message(message) => Some(message.encode()),
         }
+    }
+}
+
+/// Messages that are queued in one step.
+#[derive(Default)]
+pub(crate) struct Burst(Vec<Item>);
+
+impl Burst {
+    pub fn add(&mut self, message: Message) {
+        self.0.push(Item::Message(message));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether it could wait for another message: it has only a few, and no long pack.
+    pub fn is_short(&self) -> bool {
+        let is_long = |it: &Item| it.is_heavy_pack() || it.size_bytes() > limits::QUEUED_BYTES / 64;
+        self.0.len() < limits::LIGHT_FRAMES && !self.0.last().is_some_and(is_long)
     }
 }
 
@@ -63,8 +89,8 @@ struct Shared {
 /// The near end of the queue for one stream.
 #[derive(Clone)]
 pub(crate) struct SendQueue {
-    /// Each item, with the number of withdrawals before it.
-    items: mpsc::UnboundedSender<(u64, Item)>,
+    /// Each burst, with the number of withdrawals before it.
+    items: mpsc::UnboundedSender<(u64, Burst)>,
     queued_bytes: Arc<AtomicUsize>,
     shared: Arc<Shared>,
 }
@@ -83,10 +109,13 @@ impl SendQueue {
             let mut next = waiting.recv().await?;
             let mut stream = stream.await?;
             loop {
-                let size = next.1.size_bytes();
-                stream = shared.write(stream, next).await?;
-                if queued_bytes.fetch_sub(size, Ordering::AcqRel) >= limits::QUEUED_BYTES {
-                    shared.has_room_again.notify_one();
+                let (withdrawals, Burst(items)) = next;
+                for item in items {
+                    let size = item.size_bytes();
+                    stream = shared.write(stream, (withdrawals, item)).await?;
+                    if queued_bytes.fetch_sub(size, Ordering::AcqRel) >= limits::QUEUED_BYTES {
+                        shared.has_room_again.notify_one();
+                    }
                 }
                 next = waiting.recv().await?;
             }
@@ -98,17 +127,17 @@ impl SendQueue {
     }
 
     pub fn send(&self, message: Message) {
-        self.push(Item::Message(message));
+        self.send_all(Burst(vec![Item::Message(message)]));
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
-        self.push(Item::Frame(frame));
+        self.send_all(Burst(vec![Item::Frame(frame)]));
     }
 
-    fn push(&self, item: Item) {
-        self.queued_bytes.fetch_add(item.size_bytes(), Ordering::AcqRel);
+    pub fn send_all(&self, burst: Burst) {
+        self.queued_bytes.fetch_add(burst.0.iter().map(Item::size_bytes).sum(), Ordering::AcqRel);
         // If the writer has gone, the stream's task is about to detach it.
-        _ = self.items.send((self.shared.withdrawals.load(Ordering::Acquire), item));
+        _ = self.items.send((self.shared.withdrawals.load(Ordering::Acquire), burst));
     }
 }
 

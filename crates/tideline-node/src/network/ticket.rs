@@ -101,8 +101,17 @@ impl Ticket {
         self.all_hubs().next().is_some()
     }
 
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut bytes = self.dossier.0.to_vec();
+        bytes.put_list(&self.peers, Whereabouts::encode);
+        bytes.put_list(&self.hubs, encode_hub);
+        let check = blake3::hash(&bytes);
+        bytes.put(&check.as_bytes()[..CHECK_BYTES]);
+        bytes
+    }
+
     /// The ticket at the start of `bytes`. It says where it ends, so what follows does not matter.
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
         let mut from = Reader::new(bytes);
         let dossier = OpId::decode(&mut from).ok()?;
         let peers = from.list(Self::PEERS, "a ticket", Whereabouts::decode).ok()?;
@@ -115,12 +124,7 @@ impl Ticket {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let mut bytes = self.dossier.0.to_vec();
-        bytes.put_list(&self.peers, Whereabouts::encode);
-        bytes.put_list(&self.hubs, encode_hub);
-        let check = blake3::hash(&bytes);
-        bytes.put(&check.as_bytes()[..CHECK_BYTES]);
-        write!(formatter, "{PREFIX}{}", hex::encode(bytes))
+        write!(formatter, "{PREFIX}{}", hex::encode(self.encode()))
     }
 }
 

@@ -1,13 +1,41 @@
 //! Reading and writing at an offset, locks, and files with no name.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, OpenOptions, TryLockError},
     io,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
 };
 
 use rustix::fs::{AtFlags, CWD, linkat};
+
+/// Something to lock, which keeps nobody from reading or writing. A lock ends with its process.
+pub type Latch = File;
+
+/// Makes a file into that.
+pub fn latch(file: File) -> Latch {
+    file
+}
+
+/// Has a file kept from being deleted or replaced while it is open, if the system can. This one cannot.
+pub fn undeletable(options: &mut OpenOptions) -> &mut OpenOptions {
+    options
+}
+
+/// Makes a file durable, though this handle may only read it.
+pub fn sync_by_reader(file: &File) -> io::Result<()> {
+    file.sync_all()
+}
+
+/// Renames a file in one step, in place of any that has the name.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)
+}
+
+/// Deletes a file.
+pub fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+}
 
 /// Fills `bytes` from `offset` on. Threads may do this to one file at once.
 pub fn read_exact_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
@@ -23,7 +51,9 @@ pub fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
 pub fn evict(file: &File) {
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-    #[cfg(not(target_os = "linux"))]
+    #[cfg(target_os = "macos")]
+    super::macos::evict(file);
+    #[cfg(not(any(target_os = "linux", target_os = "macos")))]
     let _ = file;
 }
 

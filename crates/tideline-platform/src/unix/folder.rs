@@ -6,7 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{file, identity::FileId};
+use super::file::{self, Latch};
+use crate::identity::{FileId, Status};
 
 /// A folder that is held open. No other can get its [`FileId`] meanwhile.
 #[derive(Debug)]
@@ -19,7 +20,7 @@ impl Folder {
     /// Opens the folder that `path` leads to now.
     pub fn open(path: &Path) -> io::Result<Self> {
         let handle = File::open(path)?;
-        Ok(Self { id: FileId::of(&handle.metadata()?), handle })
+        Ok(Self { id: Status::of(&handle)?.id, handle })
     }
 
     /// A path that leads to this very folder for as long as this value lives, even if the folder is
@@ -30,18 +31,39 @@ impl Folder {
 
     /// Whether `path` leads to this folder now.
     pub fn is_at(&self, path: &Path) -> bool {
-        path.metadata().is_ok_and(|it| FileId::of(&it) == self.id)
+        FileId::at(path).is_ok_and(|it| it == self.id)
     }
 
     /// Whether it has been deleted, and so can never come back.
     pub fn is_deleted(&self) -> bool {
-        self.handle.metadata().is_ok_and(|it| super::identity::name_count(&it) == 0)
+        Status::of(&self.handle).is_ok_and(|it| it.name_count == 0)
     }
 
     /// What to lock in order to lock the folder. Such a lock needs no room on the disk.
-    pub fn lockable(&self) -> &File {
+    pub fn lockable(&self) -> &Latch {
         &self.handle
     }
+}
+
+/// Opens the folder at `path` only to lock it, as [`Folder::lockable`] would.
+pub fn latch(path: &Path) -> io::Result<Latch> {
+    File::open(path)
+}
+
+/// Whether a volume is mounted at the folder that `path` leads to.
+pub fn is_mount_point(path: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+        // A bind mount has its parent's device.
+        let found = statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
+        if found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
+            return true;
+        }
+    }
+    let device =
+        |path: &Path| path.metadata().ok().map(|it| std::os::unix::fs::MetadataExt::dev(&it));
+    device(path).zip(device(&path.join(".."))).is_some_and(|(own, parents)| own != parents)
 }
 
 /// Makes durable which names a folder has.

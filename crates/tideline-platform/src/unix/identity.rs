@@ -1,37 +1,37 @@
-//! What the file system says of a file, by which it is told from a copy.
+//! A file is known by its inode, and a change to it by the `ctime`.
 
-use std::{fs::Metadata, os::unix::fs::MetadataExt};
+use std::{
+    fs::{File, Metadata},
+    io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
 
-/// Tells a file from every other that exists at the same time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FileId {
-    device: u64,
-    number: u64,
+use crate::identity::{FileId, Status};
+
+pub fn id_at(path: &Path) -> io::Result<FileId> {
+    status_at(path).map(|it| it.id)
 }
 
-impl FileId {
-    /// That of the file which `file` describes.
-    pub fn of(file: &Metadata) -> Self {
-        Self { device: file.dev(), number: file.ino() }
+pub fn status_at(path: &Path) -> io::Result<Status> {
+    path.metadata().map(status)
+}
+
+pub fn status_of(file: &File) -> io::Result<Status> {
+    file.metadata().map(status)
+}
+
+fn status(file: Metadata) -> Status {
+    let (number, changed_at) = (file.ino().into(), [file.ctime(), file.ctime_nsec()]);
+    Status {
+        id: FileId { device: file.dev(), number },
+        bytes: file.len(),
+        name_count: file.nlink(),
+        number,
+        is_number_reused: true,
+        made_at: file.created().ok(),
+        written_at: [file.mtime(), file.mtime_nsec()],
+        changed_at,
+        change_mark: changed_at,
     }
-}
-
-/// A file's number on its volume, which outlasts a restart. A later file may be given it again.
-pub fn number(file: &Metadata) -> u64 {
-    file.ino()
-}
-
-/// When a file was last touched in any way, in Unix seconds and nanoseconds. No tool can set this.
-pub fn changed_at(file: &Metadata) -> [i64; 2] {
-    [file.ctime(), file.ctime_nsec()]
-}
-
-/// When it was last written, likewise. A copy may keep this.
-pub fn written_at(file: &Metadata) -> [i64; 2] {
-    [file.mtime(), file.mtime_nsec()]
-}
-
-/// How many names it has.
-pub fn name_count(file: &Metadata) -> u64 {
-    file.nlink()
 }

@@ -31,6 +31,9 @@ pub fn is_pipe(stream: impl AsFd) -> bool {
     metadata.is_ok_and(|it| it.file_type().is_fifo() || it.file_type().is_socket())
 }
 
+/// Waits for the end of the process that [started this one](start_again). Here they are the same.
+pub fn await_predecessor() {}
+
 /// Runs its command line afresh in its place. This returns only if that fails.
 pub fn start_again() -> io::Error {
     let mut words = std::env::args_os();

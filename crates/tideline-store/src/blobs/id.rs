@@ -9,12 +9,12 @@ use ring::aead::{AES_256_GCM, LessSafeKey, Nonce, UnboundKey};
 const SEGMENT: BlockSize = BlockSize::from_chunk_log(8);
 pub(super) const TAG_BYTES: usize = 16;
 /// How much of the file is in each segment but the last.
-pub(super) const PLAINTEXT_BYTES: usize = SEGMENT.bytes() - TAG_BYTES;
+pub const PLAINTEXT_BYTES: usize = SEGMENT.bytes() - TAG_BYTES;
 /// The most that a segment takes with its proof, which is a pair of hashes for each level of the tree.
 pub const PROVEN_SEGMENT_BYTES: usize = SEGMENT.bytes() + 64 * u32::BITS as usize;
 
 /// Names a blob. The size is part of the name, so a false one cannot be used to misread a true blob.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlobId {
     /// The BLAKE3 hash of the ciphertext.
     pub hash: [u8; 32],
@@ -38,6 +38,13 @@ impl BlobId {
         let chunks = chunks_of(segment);
         let parts = DecodeResponseIter::new(self.hash.into(), self.tree(), &mut proven, &chunks);
         segment < self.segments() && parts.into_iter().all(|part| part.is_ok()) && proven.is_empty()
+    }
+
+    /// Reads an id as it is displayed.
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        let ((digits, size), mut hash) = (text.split_once('-')?, [0; 32]);
+        hex::decode_to_slice(digits, &mut hash).ok()?;
+        Some(Self { hash, size_bytes: size.parse().ok()? })
     }
 
     /// The shape of the hash tree over its ciphertext.

@@ -36,7 +36,9 @@ pub(super) fn encrypt(
         } else if length == 0 && segment > 0 {
             break;
         } else if segment % SYNC_PERIOD == 0 {
-            file.sync_data().at(path)?;
+            if segment > 0 {
+                file.sync_data().at(path)?;
+            }
             require_space(path, 0)?;
         }
         cipher

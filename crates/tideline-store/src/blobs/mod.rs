@@ -20,24 +20,52 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod comparison;
 mod download;
 mod file;
 mod id;
 mod import;
 
-use std::io::{ErrorKind, Read};
+use std::{
+    collections::HashSet,
+    io::{ErrorKind, Read},
+    thread,
+    time::SystemTime,
+};
 
+pub use comparison::Comparison;
 pub use download::Download;
 pub use file::Blob;
-pub use id::{BlobId, BlobKey, PROVEN_SEGMENT_BYTES};
-
-use tideline_platform::identity::FileId;
+pub use id::{BlobId, BlobKey, PLAINTEXT_BYTES, PROVEN_SEGMENT_BYTES};
 
 use crate::{
     Durability, HomePath,
     error::{At, Error},
     files::{self, Draft},
 };
+
+/// How many files are synced at once. The file system then commits them together.
+const SYNCS_AT_ONCE: usize = 16;
+
+/// A file that has been encrypted, and is forgotten unless it is [kept](Blobs::keep).
+pub struct Staged {
+    /// The blob that it is to be.
+    pub id: BlobId,
+    /// What opens that.
+    pub key: BlobKey,
+    draft: Draft,
+}
+
+/// What a folder has, as far as is known without reading any blob.
+#[derive(Debug, Default)]
+pub struct Stock {
+    /// The blobs that are whole.
+    pub whole: HashSet<BlobId>,
+    /// Those of which a damaged or unfinished file is here.
+    pub unfinished: HashSet<BlobId>,
+    /// Whether any is known to be damaged.
+    pub has_damage: bool,
+}
 
 /// How much of a blob is in a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,12 +101,35 @@ impl Blobs {
         plaintext: impl Read,
         limit_bytes: u64,
     ) -> Result<(BlobId, BlobKey), Error> {
+        let staged = self.stage(plaintext, limit_bytes)?;
+        let imported = (staged.id, staged.key);
+        self.keep(vec![staged]).map(|()| imported)
+    }
+
+    /// The first half of an [import](Self::import).
+    pub fn stage(&self, plaintext: impl Read, limit_bytes: u64) -> Result<Staged, Error> {
         let draft = Draft::beside(&self.drafts.join("blob"))?;
         let (id, key) = import::encrypt(plaintext, limit_bytes, &draft)?;
-        let path = self.path(id);
+        Ok(Staged { id, key, draft })
+    }
+
+    /// The second half, for many files in little more time than one takes.
+    pub fn keep(&self, staged: Vec<Staged>) -> Result<(), Error> {
+        let sync = |some: &[Staged]| some.iter().try_for_each(|it| it.draft.sync());
+        thread::scope(|scope| {
+            let mut shares = staged.chunks(staged.len().div_ceil(SYNCS_AT_ONCE).max(1));
+            let own = shares.next().unwrap_or_default();
+            let others = Vec::from_iter(shares.map(|some| scope.spawn(move || sync(some))));
+            let joined = others.into_iter().map(|it| it.join().expect("a sync does not panic"));
+            joined.fold(sync(own), Result::and)
+        })?;
         self.directory.make_folder().at(&self.directory)?;
-        draft.publish(&path, Durability::Durable).at(&path)?;
-        Ok((id, key))
+        let mut last = None;
+        for Staged { id, draft, .. } in staged {
+            let path = last.insert(self.path(id));
+            draft.publish(path, Durability::Cache).at(path)?;
+        }
+        last.map_or(Ok(()), |path| path.sync_parent().at(&path))
     }
 
     /// Whether a blob is here whole, as far as is known without reading it.
@@ -99,19 +150,24 @@ impl Blobs {
         found.map_or(Condition::Absent, |(condition, _)| condition)
     }
 
-    /// The id, as it is displayed, of each blob that is here whole.
-    pub fn whole(&self) -> Vec<String> {
-        let files = self.directory.list().unwrap_or_default();
-        let whole = files.iter().filter(|path| path.name().extension().is_none());
-        whole.filter_map(|path| Some(path.name().to_str()?.into())).collect()
+    /// Lists the folder.
+    pub fn stock(&self) -> Stock {
+        let mut stock = Stock::default();
+        let entries = self.directory.for_reading().and_then(std::fs::read_dir);
+        for name in entries.into_iter().flatten().flatten().map(|it| it.file_name()) {
+            let name = name.to_string_lossy();
+            stock.has_damage |= name.ends_with(file::DAMAGED_EXTENSION);
+            match name.split_once('.') {
+                Some((stem, _)) => stock.unfinished.extend(BlobId::parse(stem)),
+                None => stock.whole.extend(BlobId::parse(&name)),
+            }
+        }
+        stock
     }
 
-    /// Whether any blob here is known to be damaged.
-    pub fn has_damage(&self) -> bool {
-        let files = self.directory.list().unwrap_or_default();
-        files
-            .iter()
-            .any(|path| path.name().extension().is_some_and(|it| it == file::DAMAGED_EXTENSION))
+    /// When the [stock](Self::stock) may last have changed, by the file system's clock.
+    pub fn changed_at(&self) -> Option<SystemTime> {
+        self.directory.metadata().and_then(|it| it.modified()).ok()
     }
 
     /// Opens whatever is here of a blob, so that its sound segments can be read.
@@ -188,6 +244,6 @@ impl Blobs {
 }
 
 fn is_same_file(one: &HomePath, other: &HomePath) -> bool {
-    let identity = |path: &HomePath| path.metadata().ok().as_ref().map(FileId::of);
+    let identity = |path: &HomePath| path.status().ok().map(|it| it.id);
     identity(one).is_some_and(|it| Some(it) == identity(other))
 }

@@ -13,6 +13,8 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+use tideline_platform::file::sync_by_reader;
+
 use super::{Position, salvage::Salvage, wal};
 use crate::{
     HomePath,
@@ -94,7 +96,7 @@ fn close(log: &HomePath, dispose: impl Fn(&HomePath) -> io::Result<()>) -> Resul
 /// to. Not every file system allows one.
 fn keep(file: &HomePath, copy: &HomePath) -> io::Result<()> {
     file.link(copy).or_else(|_| fs::copy(file.for_reading()?, copy.for_changing()?).map(drop))?;
-    copy.open()?.sync_all()
+    sync_by_reader(&copy.open()?)
 }
 
 fn copies(log: &HomePath, states: &[&str]) -> io::Result<Vec<HomePath>> {

@@ -66,10 +66,7 @@ impl Salvage {
         let finished = finished.chain(acknowledged.end()).max();
         let ends_in_wal = Vec::from_iter(tail::search(cipher, &wal.bytes));
         let last_write = last_write(&blocks, finished.unwrap_or(0), &ends_in_wal);
-        // A power cut leaves the mark just where the torn write begins. A mark that is further back
-        // is an old one, and like a missing mark it cannot show that a write went unacknowledged.
-        let is_torn =
-            acknowledged.end() == Some(last_write.start) && !is_whole(&last_write, &blocks);
+        let is_torn = acknowledged.may_precede(last_write.start) && !is_whole(&last_write, &blocks);
         let found = blocks.len();
         let end = if is_torn {
             blocks.retain(|block| block.header.span.first < last_write.start);

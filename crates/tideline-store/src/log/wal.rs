@@ -6,6 +6,8 @@
 
 use std::{fs::File, io::Read};
 
+use tideline_platform::file::sync_by_reader;
+
 use super::{Position, piece::PAGE_BYTES, tail};
 use crate::{
     HomePath,
@@ -34,7 +36,7 @@ pub(super) fn adopt(database: &HomePath, cipher: &Cipher) -> Result<Option<Posit
     if hides_a_commit(&bytes) {
         return Err(Damage::new("the write-ahead log is broken before its last commit").into());
     }
-    file.sync_all().and_then(|()| path.sync_parent()).at(&path)?;
+    sync_by_reader(&file).and_then(|()| path.sync_parent()).at(&path)?;
     Ok(tail::search(cipher, &bytes).max())
 }
 

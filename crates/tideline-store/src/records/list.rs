@@ -13,6 +13,10 @@ pub const ADDRESSES: Record = Record::durable("addresses");
 /// If lost: they are asked again.
 pub const ANCHORS_HEEDED: Record = Record::cache("anchors-heeded");
 
+/// Where the backup goes, how its last attempt went, and what is still to be restored from it.
+/// If lost: the first page says that there is no backup.
+pub const BACKUP: Record = Record::durable("backup").twice();
+
 /// The secret that lets a browser back in.
 /// If lost: `tideline open` lets it in again.
 pub const BROWSER_SECRET: Record = Record::durable("browser-secret");
@@ -30,9 +34,17 @@ pub const EARLIER_BACKUPS: Record = Record::durable("earlier-backups");
 /// If lost: it is not loaded ahead of need.
 pub const FOCUS: Record = Record::cache("focus");
 
+/// The hubs among which new dossiers are placed, an address on each line.
+/// If lost: they must be given again.
+pub const HUB_POOL: Record = Record::durable("hub-pool");
+
 /// The port that a hub chose for itself, which is part of its address.
 /// If lost: it chooses another.
 pub const HUB_PORT: Record = Record::durable("hub-port");
+
+/// By what it is: nothing. The user has opened the first page, or has searched.
+/// If lost: the notes for that are made on demand, until it is next used.
+pub const IN_USE: Record = Record::cache("in-use-");
 
 /// The invitations that are open.
 /// If lost: they must be made again.
@@ -61,6 +73,34 @@ pub const QUESTIONS: Record = Record::durable("questions");
 /// Nothing. The key came back by its recovery phrase.
 /// If lost: a dossier that is joined again counts as restored only if it holds work by this key.
 pub const RECOVERED: Record = Record::durable("recovered");
+
+/// The user's card, and which of its other keys have had a home.
+/// If lost: it is read again from a dossier at the next `join --all`.
+pub const KEY_CARD: Record = Record::durable("key-card").twice();
+
+/// The signed words that keys are to be removed everywhere.
+/// If lost: offices tell of theirs again. A device that is still in must be reported again.
+pub const STRIKES: Record = Record::durable("strikes").twice();
+
+/// The clerks and offices that the user heeds, and whether her peer is a steward.
+/// If lost: it is none until `steward` is run again.
+pub const COOPERATIVE: Record = Record::durable("cooperative").twice();
+
+/// An office's clerks and staff.
+/// If lost: it answers none of them until `office` is run again.
+pub const OFFICE: Record = Record::durable("office").twice();
+
+/// At an office, its stewards, and the strikes for which each has answered.
+/// If lost: reports await all whose rolls are there, until they have answered again.
+pub const MUSTER: Record = Record::durable("muster").twice();
+
+/// By steward: her rolls, at an office.
+/// If lost: she sends them again when she is next online.
+pub const ROLLS: Record = Record::durable("rolls-");
+
+/// The peers that are asked for the user's dossiers, those that she has asked for, and those that she has declined.
+/// If lost: nothing is offered or fetched until `join --all` is run again.
+pub const SOURCES: Record = Record::durable("sources");
 
 // Those that need no key, in `Home::public_records`.
 
@@ -92,7 +132,15 @@ pub const WITNESS: Record = Record::durable("witness-");
 
 // A dossier's, in `Home::dossier_records`.
 
-/// By exhibit: the key and first name of a file that was attached here.
+/// Which files of the backup are this dossier's.
+/// If lost: they are written again, and the earlier ones stay.
+pub const BACKED_UP: Record = Record::durable("backed-up");
+
+/// By hub: the exhibits that have been left there, and those that colleagues want.
+/// If lost: the hub is asked what it has. Files that have expired are left again, and those that were freed withdrawn.
+pub const AT_HUB: Record = Record::durable("at-hub-");
+
+/// By exhibit: the key and first name of a file that was attached here, and of any that came with it.
 /// If lost: the log has them too.
 pub const ATTACHED: Record = Record::durable("attached-");
 
@@ -156,6 +204,10 @@ pub const HOLDERS: Record = Record::cache("holders");
 /// If lost: the file could vanish unreported.
 pub const HOLDS: Record = Record::cache("holds-");
 
+/// Whether anything is still to be done at each hub's locker.
+/// If lost: files wait here until the next `attach` or `sync`, or until a colleague asks for them.
+pub const HUB_ERRANDS: Record = Record::durable("hub-errands");
+
 /// The hubs that this laptop has used.
 /// If lost: a dropped hub is left at once.
 pub const HUBS_IN_USE: Record = Record::durable("hubs-in-use");
@@ -192,6 +244,10 @@ pub const MOVE: Record = Record::durable("move");
 /// If lost: the new dossier does not wait for that.
 pub const MOVED_UNHEARD: Record = Record::durable("moved-unheard");
 
+/// The names of the listed documents and exhibits, as of a version.
+/// If lost: the dossier is opened to note them again.
+pub const NAMES: Record = Record::cache("names");
+
 /// The notices that are held, padded so that a full disk takes more.
 /// If lost: [`PROOFS`] has those of removals.
 pub const NOTICES: Record = Record::durable("notices").twice();
@@ -207,6 +263,10 @@ pub const OUTDATED_COPIES: Record = Record::durable("outdated-copies");
 /// Where in the log typing begins that was moved past the user's own edits from elsewhere.
 /// If lost: that typing is not known to be from the editor, if its answer was lost too.
 pub const OVERTAKING: Record = Record::durable("overtaking");
+
+/// What is unread, and the steps that wait, as of a version.
+/// If lost: the dossier is opened to note them again.
+pub const OVERVIEW: Record = Record::cache("overview");
 
 /// The origin that the dossier has named, or in which its founder pointed at it. It must outlast his
 /// removal.
@@ -229,6 +289,14 @@ pub const PROOFS: Record = Record::durable("proofs").twice();
 /// If lost: they are full again.
 pub const QUOTAS: Record = Record::cache("quotas");
 
+/// Which exhibits have been read, and where in [`READINGS`] their words are.
+/// If lost: the next search reads them again.
+pub const READING_LIST: Record = Record::cache("reading-list");
+
+/// By volume: the words of some exhibits, and an index of them. It is [large](crate::Records::put_large).
+/// If lost: the next search reads those exhibits again.
+pub const READINGS: Record = Record::cache("readings-");
+
 /// What colleagues hold of the user's own edits.
 /// If lost: it is unknown until they are next met.
 pub const RECEIPTS: Record = Record::cache("receipts");
@@ -244,6 +312,10 @@ pub const RECOVERED_INTO: Record = Record::durable("recovered-into");
 /// The latest exports and imports.
 /// If lost: an older export's file is harder to recognise.
 pub const ROUND_TRIPS: Record = Record::durable("round-trips");
+
+/// How many sentences are to be settled, as of a version.
+/// If lost: the dossier is opened to count them again.
+pub const SENTENCES: Record = Record::cache("sentences");
 
 /// Whose work is set aside, why it is excluded, and where it came in the order of arrival.
 /// If lost: the next load reads the packs, and sets them aside again.
@@ -262,9 +334,9 @@ pub const SHORT_BACKUP_ANSWERS: Record = Record::cache("short-backup-answers");
 /// If lost: nothing is shown, and the user is asked again.
 pub const SHOWINGS: Record = Record::durable("showings");
 
-/// The dossier as it is in memory, up to some block.
-/// If lost: the next load replays the log.
-pub const SNAPSHOT: Record = Record::cache("snapshot");
+/// The dossier as it is in memory, up to some block. It is [large](crate::Records::put_large).
+/// If lost: the next load replays the log. That takes thirty times as long, so it is synced before the last is let go.
+pub const SNAPSHOT: Record = Record::durable("snapshot");
 
 /// The stranded blocks that backups have brought.
 /// If lost: they are offered again once such a backup is read again.
@@ -273,6 +345,10 @@ pub const STRANDED_IN_BACKUPS: Record = Record::durable("stranded-in-backups");
 /// What is known of the dossier while it is not open.
 /// If lost: the dossier is opened to make it again.
 pub const SUMMARY: Record = Record::cache("summary");
+
+/// The documents, comments and names of exhibits that count in a version, ready to be searched.
+/// If lost: the next search opens the dossier.
+pub const TEXTS: Record = Record::cache("texts");
 
 /// How many passages wait among the work that is set aside, or was stranded before a move.
 /// If lost: they are counted again.

@@ -1,16 +1,19 @@
 //! Small named values, each a file of its own, so that reading one opens no database.
 
+mod large;
 pub mod list;
 mod record;
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
+    thread,
 };
 
 use minicbor::{Decode, Encode};
+use tideline_platform::identity::Status;
 
-pub use self::record::Record;
+pub use self::{large::LargeValue, record::Record};
 use crate::{
     HomePath,
     cipher::{Cipher, Trailer},
@@ -80,6 +83,15 @@ impl Records {
         })
     }
 
+    /// [Puts](Records::put) two records side by side, so that neither waits for the other's syncs.
+    pub fn put_both(&self, [first, second]: [(Record, &[u8]); 2]) -> [Result<(), Error>; 2] {
+        let put = |(record, value)| self.put(record, value);
+        thread::scope(|scope| {
+            let other = thread::Builder::new().spawn_scoped(scope, || put(second));
+            [put(first), other.ok().and_then(|it| it.join().ok()).unwrap_or_else(|| put(second))]
+        })
+    }
+
     /// As [`Records::put`], for a value with numbered fields.
     pub fn write(&self, record: Record, value: &impl Encode<()>) -> Result<(), Error> {
         let bytes = minicbor::to_vec(value).map_err(|it| io::Error::other(it.to_string()));
@@ -113,9 +125,9 @@ impl Records {
     }
 
     /// What the file system says of the file of `name`.
-    pub(crate) fn metadata(&self, name: Record) -> Result<Option<fs::Metadata>, Error> {
+    pub(crate) fn status(&self, name: Record) -> Result<Option<Status>, Error> {
         let path = self.directory.join(self.file_name(name)?);
-        files::if_present(path.metadata()).at(&path)
+        files::if_present(path.status()).at(&path)
     }
 
     /// Gives a record's file to another name, under which it must then be overwritten. This takes no room.

@@ -1,6 +1,10 @@
 //! What is missing below the acknowledged mark is damage, and what is broken above it is a torn write.
 
-use std::{fs, ops::Range, path::PathBuf};
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use tempfile::{TempDir, tempdir};
 use tideline_disk_faults::copy_home;
@@ -106,12 +110,99 @@ fn a_torn_write_that_was_never_acknowledged_is_whole_or_gone_and_is_no_loss() {
 }
 
 #[test]
+fn a_kill_between_any_two_parts_of_a_write_loses_nothing_even_over_stale_frames() {
+    let root = tempdir().unwrap();
+    let [live, before, home] = ["live", "before", "home"].map(|it| root.path().join(it));
+    let mut log = open_log(&live);
+    // The first fills the WAL, so that it begins again over its old frames.
+    let saved = [Sample::new(0, 2_200_000), Sample::keystroke(1)];
+    saved.chunks(1).for_each(|write| _ = append(&mut log, write));
+    copy_home(&live, &before).unwrap();
+    append(&mut log, &[Sample::new(2, 10_000), Sample::new(3, 10_000)]);
+    let [old, new] = [&before, &live].map(|it| fs::read(wal_path(it)).unwrap());
+    assert_eq!(old.len(), new.len());
+
+    // SQLite writes each frame's header and then its page.
+    let frames = (32..new.len()).step_by(FRAME_BYTES);
+    let frames = frames.filter(|&at| old[at..at + 24] != new[at..at + 24]);
+    let mut symptoms = Vec::new();
+    for cut in frames.flat_map(|at| [at, at + 24]) {
+        copy_home(&before, &home).unwrap();
+        overwrite(&wal_path(&home), |wal| wal[..cut].copy_from_slice(&new[..cut]));
+        let loaded = load(&mut open_log(&home));
+        assert!(loaded.samples.starts_with(&saved) && !has_loss(&loaded), "cut at {cut}");
+        assert!([2, 4].contains(&loaded.samples.len()), "cut at {cut}");
+        symptoms.extend(loaded.damage.map(|it| it.symptom));
+    }
+    assert!(symptoms.iter().any(|it| it.contains("cut short")), "{symptoms:?}");
+    assert!(!symptoms.iter().any(|it| it.contains("ends before")), "{symptoms:?}");
+}
+
+#[test]
 fn an_old_mark_does_not_make_a_loss_pass_for_a_torn_write_if_another_write_followed() {
     let crash = Crash::after(&[vec![Sample::new(1, 80_000)], vec![Sample::keystroke(2)]]);
     let middle = crash.frames[0].end - 2 * FRAME_BYTES - FRAME_BYTES / 2;
     let loaded = crash.load(0, |wal| zero_sector(wal, middle));
     assert!(has_loss(&loaded));
     assert_eq!(loaded.samples, [first(), Sample::keystroke(2)]);
+}
+
+/// What a crash left of a home after three writes of copies, the caption's file as it was after the
+/// first, and where the last write lies in the WAL.
+fn crash_after_copies(root: &Path) -> (PathBuf, Vec<u8>, Range<usize>) {
+    let [live, crashed] = ["live", "crashed"].map(|name| root.join(name));
+    let (mut log, mut early_caption, mut last_write) = (open_log(&live), Vec::new(), 0..0);
+    for seed in 0..3 {
+        log.append_copies(&[Sample::new(seed, 10_000).block()], &[seed as u8]).unwrap();
+        last_write = last_write.end..fs::read(wal_path(&live)).unwrap().len();
+        if seed == 0 {
+            early_caption = fs::read(mark_path(&live).with_extension("caption")).unwrap();
+        }
+    }
+    copy_home(&live, &crashed).unwrap();
+    (crashed, early_caption, last_write)
+}
+
+#[test]
+fn a_loss_among_copies_is_reported_after_a_crash_and_their_caption_is_the_latest() {
+    let root = tempdir().unwrap();
+    let (home, _, last_write) = crash_after_copies(root.path());
+    overwrite(&wal_path(&home), |wal| wal.truncate(last_write.start));
+    let mut log = open_log(&home);
+    assert_eq!(log.captions().into_iter().max(), Some((3, vec![2])));
+    assert!(has_loss(&load(&mut log)));
+}
+
+#[test]
+fn a_power_cut_in_a_write_that_follows_copies_is_no_loss() {
+    let root = tempdir().unwrap();
+    let (crashed, early_caption, last_write) = crash_after_copies(root.path());
+    for offset in last_write.step_by(8 * SECTOR_BYTES).skip(1) {
+        let home = root.path().join("home");
+        copy_home(&crashed, &home).unwrap();
+        fs::write(mark_path(&home).with_extension("caption"), &early_caption).unwrap();
+        overwrite(&wal_path(&home), |wal| zero_sector(wal, offset));
+        let loaded = load(&mut open_log(&home));
+        assert!(loaded.samples.len() >= 2 && !has_loss(&loaded), "offset {offset}");
+    }
+}
+
+#[test]
+fn copies_need_no_caption_to_be_missed_once_the_log_has_closed_or_taken_an_ordinary_write() {
+    for is_closed in [true, false] {
+        let root = tempdir().unwrap();
+        let [live, home] = ["live", "home"].map(|name| root.path().join(name));
+        let mut log = open_log(&live);
+        (0..2).for_each(|_| _ = log.append_copies(&[first().block()], &[]).unwrap());
+        if is_closed {
+            drop(log)
+        } else {
+            _ = append(&mut log, &[first()])
+        }
+        copy_home(&live, &home).unwrap();
+        fs::remove_file(mark_path(&home).with_extension("caption")).unwrap();
+        assert_eq!(open_log(&home).known_end(), if is_closed { 2 } else { 3 });
+    }
 }
 
 #[test]
@@ -124,6 +215,7 @@ fn a_log_that_has_vanished_is_still_listed_and_its_loss_is_reported() {
 }
 
 #[test]
+#[cfg_attr(windows, ignore = "Windows refuses to delete it")]
 fn nothing_is_reported_saved_to_a_file_that_was_deleted_while_it_was_open() {
     for path_of in [log_path, wal_path] {
         let root = tempdir().unwrap();

@@ -1,10 +1,11 @@
 //! Attached files: what is imported comes back, and nothing false is ever written or read.
 
-use std::{fs, io, os::unix::fs::FileExt, path::PathBuf};
+use std::{fs, io, path::PathBuf};
 
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
+use tideline_platform::file::{read_exact_at, write_all_at};
 use tideline_store::{
     Error,
     blobs::{BlobId, BlobKey, Blobs, Condition, Download},
@@ -49,8 +50,8 @@ impl Holder {
     fn flip_bit(&self, offset: u64) {
         let file = fs::File::options().read(true).write(true).open(&self.files()[0]).unwrap();
         let mut byte = [0];
-        file.read_exact_at(&mut byte, offset).unwrap();
-        file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+        read_exact_at(&file, &mut byte, offset).unwrap();
+        write_all_at(&file, &[byte[0] ^ 1], offset).unwrap();
     }
 }
 

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
 use tideline_disk_faults::{Disk, copy_home};
-use tideline_store::{Home, Record};
+use tideline_store::{Home, Record, record};
 
 use crate::fixture::*;
 
@@ -105,6 +105,25 @@ fn the_key_and_durable_records_survive_a_power_cut_and_cached_ones_need_not() {
     assert_eq!(home.seed().unwrap(), [1; 32]);
     assert_eq!(home.records().get(Record::durable("durable")).unwrap().unwrap(), b"value");
     assert_eq!(home.records().get(Record::durable("cached")).unwrap(), None);
+}
+
+#[test]
+fn a_snapshot_that_has_taken_the_place_of_another_survives_a_power_cut() {
+    let records = |home: &Path| Home::open(home).unwrap().dossier_records(&[2; 32]);
+    if let Some(home) = twin_home() {
+        Home::open(&home).unwrap().seed_or([1; 32]).unwrap();
+        for value in [b"old", b"new"] {
+            records(&home).put_large(record::SNAPSHOT, |sink| sink(value)).unwrap();
+        }
+        return eprintln!("saved");
+    }
+    let root = tempdir().unwrap();
+    let path = root.path().join("disk/home");
+    let disk = Disk::new(&root.path().join("disk"), &root.path().join("control")).unwrap();
+    assert_eq!(Twin::start(&path, |command| disk.attach(command)).next_report(), "saved");
+    disk.cut_power().unwrap();
+    let snapshot = records(&path).get_large(record::SNAPSHOT).unwrap();
+    assert_eq!(snapshot.and_then(|it| it.read(0..3)).as_deref(), Some(&b"new"[..]));
 }
 
 #[test]

@@ -1,9 +1,6 @@
 //! The key, the lock and the records.
 
-use std::{
-    collections::BTreeSet, fs, os::unix::fs::PermissionsExt, process::Command, thread,
-    time::Duration,
-};
+use std::{collections::BTreeSet, fs, thread, time::Duration};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -14,7 +11,10 @@ use tideline_store::{Error, Home, Record};
 use crate::fixture::*;
 
 #[test]
+#[cfg(unix)]
 fn everything_in_a_home_is_private() {
+    use std::os::unix::fs::PermissionsExt;
+
     let root = tempdir().unwrap();
     let home = lock(&root.path().join("new/home"));
     home.seed().unwrap();
@@ -111,7 +111,10 @@ fn a_home_is_in_use_until_its_holder_dies_and_its_key_is_readable_meanwhile() {
 }
 
 #[test]
+#[cfg(unix)]
 fn a_home_is_free_at_once_though_its_holder_is_starting_other_programs() {
+    use std::process::Command;
+
     let root = tempdir().unwrap();
     let home = Home::open(root.path()).unwrap();
     let starter = thread::spawn(|| (0..200).all(|_| Command::new("true").status().is_ok()));

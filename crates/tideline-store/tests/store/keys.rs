@@ -1,10 +1,6 @@
 //! No sequence of sealing, recovering and restoring destroys a key, or leaves one readable in a sealed home.
 
-use std::{
-    fs::{self, Permissions},
-    os::unix::fs::PermissionsExt,
-    path::Path,
-};
+use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};
 use tideline_disk_faults::copy_home;
@@ -157,14 +153,17 @@ fn sealing_spares_a_backup_that_is_made_of_links_and_waits_for_no_waiter() {
     let (home, backup) = (home_of(OWN), tempdir().unwrap());
     fs::hard_link(home.path().join("key"), backup.path().join("key")).unwrap();
     let waiter = lock(home.path()).waiting_room().unwrap();
-    waiter.lockable().lock_shared().unwrap();
+    waiter.lockable().try_lock_shared().unwrap();
     lock(home.path()).seal(PASSPHRASES[0]).unwrap();
     assert_eq!(opened(backup.path(), None).seed().unwrap(), OWN);
     assert!(!holds(home.path(), &OWN));
 }
 
 #[test]
+#[cfg(unix)]
 fn a_home_that_has_come_back_open_to_all_is_made_private_again() {
+    use std::{fs::Permissions, os::unix::fs::PermissionsExt};
+
     let home = home_of(OWN);
     fs::set_permissions(home.path(), Permissions::from_mode(0o755)).unwrap();
     Home::open(home.path()).unwrap();

@@ -5,11 +5,14 @@ mod acknowledged;
 #[cfg(target_os = "linux")]
 mod anchor;
 mod blobs;
+mod copies;
 #[cfg(target_os = "linux")]
 mod crashes;
 mod damage;
 mod disk_keys;
+#[cfg(unix)]
 mod displaced;
+#[cfg(unix)]
 mod failing_disk;
 mod fixture;
 #[cfg(target_os = "linux")]

@@ -3,8 +3,8 @@
 use std::{fs, path::Path};
 
 use tempfile::tempdir;
-use tideline_disk_faults::{Disk, copy_home};
-use tideline_store::{Error, Home};
+use tideline_disk_faults::copy_home;
+use tideline_store::Home;
 
 use crate::fixture::*;
 
@@ -20,6 +20,7 @@ fn contents(path: &Path) -> Vec<Sample> {
 }
 
 #[test]
+#[cfg(unix)]
 fn a_home_stays_sealed_through_a_power_cut_and_the_loss_of_a_copy_of_its_key() {
     if let Some(home) = twin_home() {
         append(&mut open_log(&home), &[Sample::keystroke(0)]);
@@ -28,10 +29,12 @@ fn a_home_stays_sealed_through_a_power_cut_and_the_loss_of_a_copy_of_its_key() {
     }
     let root = tempdir().unwrap();
     let path = root.path().join("disk/home");
-    let disk = Disk::new(&root.path().join("disk"), &root.path().join("control")).unwrap();
+    let disk =
+        tideline_disk_faults::Disk::new(&root.path().join("disk"), &root.path().join("control"))
+            .unwrap();
     assert_eq!(Twin::start(&path, |command| disk.attach(command)).next_report(), "sealed");
     disk.cut_power().unwrap();
-    assert!(matches!(lock(&path).log(&DOSSIER), Err(Error::Sealed(_))));
+    assert!(matches!(lock(&path).log(&DOSSIER), Err(tideline_store::Error::Sealed(_))));
 
     ruin(&path.join("key.sealed"), 20);
     Home::open(&path).unwrap().unlock("cafe\u{301} on the pier").unwrap();

@@ -7,6 +7,7 @@ mod conclusive;
 mod credentials;
 mod deciding;
 mod fallen;
+mod known_pasts;
 mod line_needed;
 mod readable;
 mod repeated;
@@ -18,6 +19,7 @@ pub(crate) use credentials::{chain_leads_to, introducer, is_invited};
 pub use credentials::{credentials, is_genuine_chain, latest_grants};
 pub(crate) use deciding::{could_clear_someone, deciding};
 pub(crate) use fallen::fallen_revocations;
+pub(crate) use known_pasts::KnownPasts;
 pub(crate) use readable::ReadablePast;
 pub use showings::Showings;
 

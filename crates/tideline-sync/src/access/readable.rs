@@ -83,7 +83,7 @@ impl ReadablePast {
             }
             let Some(closers) = applied_behind_closure(permissions, seat) else { continue };
             let first = closers.first().copied().filter(|&it| ledger.get(it).who() == Some(who));
-            let part = self.add(permissions, closers.clone(), &mut known);
+            let part = self.add(local, closers.clone(), &mut known);
             let whole = first.filter(|_| part.is_proven && part.is_past_of_first);
             added = whole.or(added);
             if is_owed && !closers.is_empty() {
@@ -94,17 +94,17 @@ impl ReadablePast {
                 }
                 sent = whole.filter(|_| bounds.len() == closers.len()).or(sent);
                 if bounds.iter().all(|&it| permissions.op_of(it).is_some()) {
-                    self.send(permissions, Vec::from_iter(bounds), &mut known);
+                    self.send(local, Vec::from_iter(bounds), &mut known);
                 }
             }
         }
         let Some(reader) = reader else { return };
         for motion in motions_that_would_restore(permissions, me, reader) {
             if showings.is_none_or(|it| it.allows(ledger.id(motion), reader)) {
-                self.send(permissions, vec![motion], &mut known);
+                self.send(local, vec![motion], &mut known);
             } else {
                 // She may hold it from someone else, and her vote then refers to it.
-                self.add(permissions, vec![motion], &mut known);
+                self.add(local, vec![motion], &mut known);
             }
         }
     }
@@ -112,12 +112,12 @@ impl ReadablePast {
     /// Adds the past that some revocations share, which may be among those `known` from before.
     fn add(
         &mut self,
-        permissions: Permissions,
+        local: Local,
         revocations: Vec<Entry>,
         known: &mut BTreeMap<Vec<Entry>, SharedPast>,
     ) -> &SharedPast {
         let part = self.parts.entry(revocations).or_insert_with_key(|revocations| {
-            known.remove(revocations).unwrap_or_else(|| SharedPast::of(permissions, revocations))
+            known.remove(revocations).unwrap_or_else(|| SharedPast::of(local, revocations))
         });
         self.past.merge(&part.past);
         part
@@ -126,12 +126,12 @@ impl ReadablePast {
     /// As [`ReadablePast::add`], and they are sent it.
     fn send(
         &mut self,
-        permissions: Permissions,
+        local: Local,
         revocations: Vec<Entry>,
         known: &mut BTreeMap<Vec<Entry>, SharedPast>,
     ) {
         let mut provable = std::mem::take(&mut self.provable);
-        let part = self.add(permissions, revocations.clone(), known);
+        let part = self.add(local, revocations.clone(), known);
         if part.is_proven {
             provable.merge(&part.past);
         }
@@ -154,15 +154,14 @@ fn applied_behind_closure(permissions: Permissions, seat: &Seat) -> Option<Vec<E
 impl SharedPast {
     /// The revocations must be in order of arrival. One that follows another has all of that one's
     /// past, so only the earliest are walked.
-    fn of(permissions: Permissions, revocations: &[Entry]) -> Self {
-        let graph = permissions.graph;
+    fn of(Local { graph, permissions, pasts, .. }: Local, revocations: &[Entry]) -> Self {
         let mut earliest = Vec::new();
         for &revocation in revocations {
             if !earliest.iter().any(|&it| graph.ledger().in_past(it, revocation)) {
                 earliest.push(revocation);
             }
         }
-        let mut pasts = earliest.iter().map(|&revocation| graph.past(graph.op_of(revocation)));
+        let mut pasts = earliest.iter().map(|&revocation| pasts.of(graph, revocation));
         let mut past = pasts.next().unwrap_or_default();
         pasts.for_each(|other| past.intersect(&other));
         let carriers = permissions.with_past(revocations.to_vec(), |_| false);

@@ -107,7 +107,7 @@ impl Bare {
             may_read(local, who, &heads)
                 && local
                     .listening
-                    .is_none_or(|it| it.would_end_with([carrier, who], ledger, local.me))
+                    .is_none_or(|it| it.would_end_with([carrier, who], local.dossier, local.me))
         };
         let readers = Vec::from_iter(people.into_iter().map(|who| (who, is_reader(who))));
         let ids = BTreeSet::from_iter(heads.iter().map(|&it| ledger.id(it)));

@@ -33,6 +33,17 @@ pub(crate) enum Hearer<'a> {
 /// so do those that may be on only one other disk. A member is also passed those that have come bare and
 /// still wait here.
 pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cut) -> Message {
+    word_without(local, notices, hearer, held, &[])
+}
+
+/// The same, but these operations, in ascending order, do not go bare.
+pub(crate) fn word_without(
+    local: Local,
+    notices: Vec<Notice>,
+    hearer: Hearer,
+    held: &Cut,
+    left_out: &[Op],
+) -> Message {
     let ledger = local.permissions.ledger;
     let ids = BTreeSet::from_iter(notices.iter().map(|it| it.permission.id(ledger.dossier())));
     let is_due = |it: &&Bare| {
@@ -51,6 +62,7 @@ pub(crate) fn word(local: Local, notices: Vec<Notice>, hearer: Hearer, held: &Cu
         bytes <= limits::BARE_FRAME_BYTES
     };
     let mut applied = applied_by_author(local, &ids, hearer);
+    applied.values_mut().for_each(|ops| ops.retain(|op| left_out.binary_search(op).is_err()));
     let mut own = applied.remove(&local.me).and_then(|ops| pack(local, &ops, hearer, held));
     if let (Some(own), Hearer::InHaste) = (&mut own, hearer) {
         own.blank_ids(ledger.dossier(), &notices);

@@ -11,7 +11,7 @@ mod recent_past;
 mod waiting;
 mod witnesses;
 
-pub(crate) use making::{Hearer, word};
+pub(crate) use making::{Hearer, word, word_without};
 pub(crate) use recent_past::with_recent_past;
 use tideline_core::{
     Key, Malformed, OpId, Signature,

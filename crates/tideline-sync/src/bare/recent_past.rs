@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tideline_core::{
-    Key, Op, PackOptions,
+    Key, Op,
     graph::{Cut, Graph},
 };
 
@@ -79,8 +79,7 @@ impl RecentPast {
         let needs = graph.ledger().heads(BTreeSet::from_iter(needs));
         let needs = Vec::from_iter(needs.into_iter().map(|it| graph.ledger().id(it)));
         let heeded = hearer.heeded(local, id);
-        let options = PackOptions { names_only_its_past: true, ..PackOptions::default() };
-        let pack = graph.next_pack_with(&mut have, &self.want, options).ok()??;
+        let pack = graph.next_pack(&mut have, &self.want).ok()??;
         let is_whole =
             have.covers(&self.want) && needs.len().max(heeded.len()) <= limits::BARE_LINKS;
         is_whole.then_some(Bare::unsigned(local.me, id, needs, heeded, pack))

@@ -46,6 +46,11 @@ impl Window {
         }
     }
 
+    /// Whether the peer lacks more beyond it.
+    pub fn is_followed(&self) -> bool {
+        self.end.is_some()
+    }
+
     /// The part of `cut` that arrived before the window's end.
     pub fn clip(&self, graph: &Graph, mut cut: Cut) -> Cut {
         self.end.inspect(|&end| cut.intersect(&graph.before(end)));

@@ -53,6 +53,12 @@ impl Conversation {
         self.outbox.pop_front()
     }
 
+    /// The first message that says only what is held or wanted.
+    pub fn next_asking(&mut self) -> Option<Message> {
+        let place = self.outbox.iter().position(Message::only_asks)?;
+        self.outbox.remove(place)
+    }
+
     /// The first message that [may overtake](Message::may_overtake) the others.
     pub fn next_overtaking(&mut self) -> Option<Message> {
         let place = self.outbox.iter().position(Message::may_overtake)?;

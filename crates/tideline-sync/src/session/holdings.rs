@@ -31,6 +31,8 @@ pub(super) struct Holdings {
     pub offered: BTreeSet<Name>,
     /// What they hold, we lack, and we have asked them for.
     pub asked: BTreeSet<Name>,
+    /// Their abridged tips that we lack, or have only a look-alike of, each with its pinned form.
+    pub pinned: BTreeMap<Name, Name>,
     pub listing: Listing,
     unanswered: BTreeMap<u32, Vec<Op>>,
     has_answered: bool,
@@ -85,7 +87,7 @@ impl Holdings {
         &mut self,
         graph: &Graph,
         names: &[Name],
-        find: impl Fn(&Name) -> Option<Op>,
+        mut find: impl FnMut(&Name) -> Option<Op>,
     ) -> Vec<u8> {
         let (mut signed, mut unknown) = (std::mem::take(&mut self.signed), Vec::new());
         let bits = self.note_held(graph, names, |name| {
@@ -126,6 +128,11 @@ impl Holdings {
         self.asked.iter().any(|name| name.log == Log::Permissions)
     }
 
+    /// Whether we have asked them for this, perhaps by a name of another length.
+    pub fn has_asked_for(&self, name: &Name) -> bool {
+        self.asked.range(name.alike()).any(|it| it.stands_for(name) || name.stands_for(it))
+    }
+
     /// Notes that we have asked for all that is on offer.
     pub fn ask_for_all(&mut self) {
         self.asked.append(&mut self.offered);
@@ -136,11 +143,26 @@ impl Holdings {
         for seq in self.unknown_seqs(branch, from_seq..branch.seqs.end) {
             let op = branch.op_at(seq);
             let name = graph.name(op);
-            if self.offered.remove(&name) || self.asked.remove(&name) {
+            self.unpin_if(&name.abridged(), |pinned| pinned.stands_for(&name));
+            let mut take = |name| self.offered.remove(&name) | self.asked.remove(&name);
+            if take(name) | take(name.abridged()) {
                 self.signed.insert(graph, op);
                 self.confirmed.insert(graph, op);
             }
         }
+    }
+
+    /// Forgets the pin of an `abridged` tip, if the very operation is here.
+    pub fn unpin_if(&mut self, abridged: &Name, is_here: impl FnOnce(&Name) -> bool) {
+        if self.pinned.get(abridged).is_some_and(is_here) {
+            self.pinned.remove(abridged);
+        }
+    }
+
+    /// What they hold and we lack, by names for which no look-alike passes.
+    pub fn lacking(&self) -> impl Iterator<Item = Name> {
+        let named = self.offered.iter().chain(&self.asked);
+        named.filter(|it| !self.pinned.contains_key(it)).chain(self.pinned.values()).copied()
     }
 
     /// The places among `seqs` of a branch's log at which they hold something that we lack.
@@ -264,7 +286,7 @@ impl Holdings {
     }
 }
 
-fn is_set(bits: &[u8], index: usize) -> bool {
+pub(super) fn is_set(bits: &[u8], index: usize) -> bool {
     bits.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
 }
 

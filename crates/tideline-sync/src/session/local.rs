@@ -3,13 +3,14 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use tideline_core::{
-    Digest, Key, OpId, Permissions, Signer,
+    Digest, Dossier, Key, OpId, Permissions, Signer,
     codec::Put,
     graph::{Cut, Graph, Name},
 };
 
 use crate::{
     CopyState, Millis,
+    access::KnownPasts,
     admission::accounts_of,
     announced::Announced,
     bare::WaitingBare,
@@ -22,9 +23,11 @@ use crate::{
 pub(crate) struct Local<'a> {
     pub me: Key,
     pub signer: &'a Signer,
+    pub dossier: &'a Dossier,
     pub graph: &'a Graph,
     pub essentials: &'a Essentials,
     pub permissions: Permissions<'a>,
+    pub pasts: &'a KnownPasts,
     /// The operations that have come bare, and wait for what they link.
     pub bare: &'a [WaitingBare],
     /// The permission operations that a member other than their author has sent here.
@@ -56,6 +59,8 @@ pub(crate) struct Local<'a> {
     pub lateness: Millis,
     /// How much longer every answer may take, because this machine is overloaded.
     pub slack: Millis,
+    /// The time of one of our turns, if the host has chosen it.
+    pub turn_at: Option<Millis>,
     pub now: Millis,
 }
 

@@ -159,8 +159,7 @@ impl Outsider {
     }
 
     fn finder<'a>(&mut self, local: Local<'a>) -> impl Fn(&Name) -> Option<Op> + use<'a> {
-        let view = self.view(local);
-        move |name| local.graph.locate(name).filter(|&op| view.contains(local.graph, op))
+        local.graph.finder_within(self.view(local))
     }
 }
 

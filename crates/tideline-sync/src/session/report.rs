@@ -90,8 +90,7 @@ impl Session {
 
     /// What the peer has named, and this catch-up has yet to bring, or the peer has kept back.
     pub fn unreceived(&self) -> Vec<Name> {
-        let holdings = self.known_holdings();
-        let all = holdings.offered.iter().chain(&holdings.asked).copied();
+        let all = self.known_holdings().lacking();
         let is_kept_back =
             matches!(&self.treatment, Treatment::Member(it) if it.is_work_kept_back());
         all.filter(|_| is_kept_back || self.conversation.phase() != Phase::CAUGHT_UP).collect()
@@ -141,6 +140,13 @@ impl Session {
             && !self.conversation.is_backed_up()
     }
 
+    /// Whether the peer is a member who lacks an edit that came here seconds ago, or will not say that they hold it.
+    /// A parent is judged as of its last pack. One that is silent may be the only way to the rest of the tree.
+    pub fn lags(&self, local: Local) -> bool {
+        let now = if self.is_parent() { self.fetch.pushed_at } else { local.now };
+        matches!(&self.treatment, Treatment::Member(member) if member.lags(Local { now, ..local }))
+    }
+
     pub fn is_parent(&self) -> bool {
         let Treatment::Member(member) = &self.treatment else { return false };
         member.places().0.is_some_and(|ours| ours.tie == Tie::Parent)
@@ -162,7 +168,7 @@ impl Session {
 
     /// Whether others may leave it to this session to fetch `name`.
     pub fn is_fetching(&self, name: &Name) -> bool {
-        self.fetch.is_dependable() && self.known_holdings().asked.contains(name)
+        self.fetch.is_dependable() && self.known_holdings().has_asked_for(name)
     }
 
     /// Whether we have asked the peer for `name`, or for something later in the same log.

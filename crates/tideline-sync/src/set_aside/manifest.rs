@@ -133,7 +133,9 @@ impl Manifest {
     /// `may_have_forked`, the work must end in that very one.
     pub fn reaches(&self, name: &Name, may_have_forked: impl Fn(Key) -> bool) -> bool {
         let passes = |it: &Part| it.is_in_log_of(name) && it.tip.seq >= name.seq;
-        self.parts.iter().any(|it| it.tip == *name || passes(it) && !may_have_forked(it.author))
+        self.parts
+            .iter()
+            .any(|it| name.stands_for(&it.tip) || passes(it) && !may_have_forked(it.author))
     }
 
     /// Forgets what `graph` lacks though all the packs have been added to it, since that is lost.

@@ -76,7 +76,8 @@ impl<D: Disk> Replica<D> {
     pub fn holds(&self, name: &Name) -> bool {
         let may_edit =
             |author| self.dossier.permissions().roster.role(author) >= Some(Role::Editor);
-        self.dossier.graph().locate(name).is_some() || self.manifest().reaches(name, may_edit)
+        self.dossier.graph().locate_pinned(name).is_some()
+            || self.manifest().reaches(name, may_edit)
     }
 
     /// Whether an operation that is not here may count, since its author is unknown, may edit, or may contest.
@@ -97,11 +98,14 @@ impl<D: Disk> Replica<D> {
         let is_lacking = |part: &Part| {
             !tips.no_room_for.contains(&part.sponsor)
                 && !tips.set_aside.contains(&part.tip)
-                && tips.names.as_ref().is_some_and(|held| !held.names.contains(&part.tip))
+                && tips
+                    .names
+                    .as_ref()
+                    .is_some_and(|held| !held.names.iter().any(|it| it.stands_for(&part.tip)))
         };
         let ours = manifest.open_ends(graph);
         let differs = |part: &Part| {
-            let [ours, theirs] = [&ours, &tips.set_aside]
+            let [ours, theirs] = [&ours[..], &tips.set_aside]
                 .map(|ends| Vec::from_iter(ends.iter().filter(|end| part.is_in_log_of(end))));
             !theirs.is_empty() && ours != theirs
         };

@@ -7,11 +7,14 @@
 //! Accepting the loss does not lift it, and nor does a demotion by a colleague who never heard of it.
 //! A fresh removal may follow all that was written meanwhile, so it does not earn its subject that text.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tideline_core::{
-    Key, OpId, Permissions, Role,
-    graph::Cut,
+    Key, Log, OpId, Permissions, Role,
+    graph::{Cut, Name},
     rule::{Entry, Ledger, Removal, Roster, Standing},
 };
 
@@ -66,14 +69,27 @@ impl Bars {
 
     /// Lifts the bars that are needed no longer. While the copy `lacks_permissions`, it may lack the
     /// very votes that made a removal hold, so only a revocation by `me` or a readmission lifts one.
+    /// If all that it lacks is held as notices, it lacks no vote, and a removal that has fallen is known to have.
     /// The `survivors` are what cannot have been signed after the removals that were lost.
     pub fn review(
         &mut self,
         permissions: Permissions,
         me: Key,
         lacks_permissions: bool,
+        lost_tips: &BTreeSet<Name>,
         survivors: &Cut,
     ) {
+        let has_word_of_all = LazyCell::new(|| {
+            let ids = || permissions.notice_entries().map(|it| permissions.ledger.id(it));
+            let mut lost = lost_tips.iter().filter(|it| it.log == Log::Permissions);
+            lost.all(|tip| ids().any(|id| tip.stands_for_id(id)))
+        });
+        let has_fallen = |who, ids: &BTreeSet<OpId>| {
+            permissions.roster.role(who).is_some()
+                && !ids.is_empty()
+                && holds_all(permissions, ids)
+                && *has_word_of_all
+        };
         loop {
             // This comes first, or someone whom a barred admin has just restored could lift his bar.
             self.review_members(permissions, survivors);
@@ -85,6 +101,7 @@ impl Bars {
                 true => {
                     !self.repeaters(permissions, me, who, ids).any(|it| it == me)
                         && !self.is_readmitted(permissions, who, ids)
+                        && !has_fallen(who, ids)
                 }
                 false => !holds_all(permissions, ids) && !self.is_back(permissions, me, who, ids),
             });

@@ -6,10 +6,11 @@
 //!
 //! Of two members, neither may owe their place to the other, since one removal could have ended both. A key
 //! that the old copy did not know speaks only for whoever let it in, or a removed admin could make his own witnesses.
+//! The keys on one card are one witness.
 
 use std::collections::BTreeSet;
 
-use tideline_core::{Key, Permissions, rule::Ledger};
+use tideline_core::{Dossier, Key, Permissions};
 
 use crate::{Access, Disk, Event, Millis, Replica};
 
@@ -28,8 +29,8 @@ pub(crate) struct Listening {
 
 impl Listening {
     /// Whether the word of these two would end the listening of `me`.
-    pub fn would_end_with(&self, pair: [Key; 2], ledger: &Ledger, me: Key) -> bool {
-        let lines = Lines { ledger, me };
+    pub fn would_end_with(&self, pair: [Key; 2], dossier: &Dossier, me: Key) -> bool {
+        let lines = Lines { dossier, me };
         let [one, other] = pair.map(|it| lines.speaks_for(it, &self.known));
         lines.are_apart(one, other)
     }
@@ -38,14 +39,15 @@ impl Listening {
 /// Who let whom in, as seen from the laptop of `me`.
 #[derive(Clone, Copy)]
 struct Lines<'a> {
-    ledger: &'a Ledger,
+    dossier: &'a Dossier,
     me: Key,
 }
 
 impl Lines<'_> {
-    /// Whether neither owes their place to the other.
+    /// Whether they are two people, and neither owes their place to the other.
     fn are_apart(self, one: Key, other: Key) -> bool {
-        self.of(one).all(|it| it != other) && self.of(other).all(|it| it != one)
+        let owes = |one, other| self.of(one).any(|it| self.dossier.may_be_one_person(it, other));
+        !owes(one, other) && !owes(other, one)
     }
 
     /// The nearest `known` member in the line of `who`, or else `who`.
@@ -55,7 +57,7 @@ impl Lines<'_> {
 
     /// `who`, whoever first let them in, and so on, short of the user and the founders. Everyone descends from those.
     fn of(self, who: Key) -> impl Iterator<Item = Key> {
-        let Self { ledger, me } = self;
+        let (ledger, me) = (self.dossier.permissions().ledger, self.me);
         let grant_of = move |key| Some(ledger.seats_of(key).first()?.grant);
         let inviter = move |&key: &Key| {
             let author = ledger.get(grant_of(key)?).author;
@@ -186,7 +188,13 @@ impl<D: Disk> Replica<D> {
             false => !heard.contains(&lines.speaks_for(who, known)) && !excused.contains(&who),
         };
         let silenced = known.iter().copied().filter(|&it| self.is_silenced(it));
-        self.other_members().chain(silenced).filter(is_awaited)
+        // A key that has signed nothing may be only on paper. It is not awaited beside another of its owner's.
+        let is_on_paper = move |&who: &Key| {
+            let view = self.dossier.now();
+            let mut present = heard.iter().copied().chain([self.owner()]);
+            !view.has_signed(who) && present.any(|it| view.are_one_person(it, who))
+        };
+        self.other_members().filter(move |it| !is_on_paper(it)).chain(silenced).filter(is_awaited)
     }
 
     /// Whether `who` is out, and neither by their own act nor by the user's. Whoever removed them may be the
@@ -199,7 +207,7 @@ impl<D: Disk> Replica<D> {
     }
 
     fn lines(&self) -> Lines<'_> {
-        Lines { ledger: self.dossier.permissions().ledger, me: self.owner() }
+        Lines { dossier: &self.dossier, me: self.owner() }
     }
 
     fn other_members(&self) -> impl Iterator<Item = Key> {

@@ -156,7 +156,8 @@ impl<D: Disk> Replica<D> {
             (self.dossier.graph(), self.soundness.loss.has_permissions());
         let (me, survivors) = (self.signer.key(), self.survivors().unwrap_or_default());
         let lacking = &mut self.soundness.loss.lacking;
-        lacking.bars.review(self.dossier.permissions(), me, lacks_permissions, &survivors);
+        let permissions = self.dossier.permissions();
+        lacking.bars.review(permissions, me, lacks_permissions, &lacking.tips, &survivors);
         lacking.has_unlisted_removals &= lacks_permissions;
         lacking.unsaved_notices.retain(|&id| !is_held(self.dossier.permissions(), id));
         if lacking.bars.is_empty() && !lacking.lacks_unnamed_removal() {

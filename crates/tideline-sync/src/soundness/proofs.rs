@@ -2,6 +2,9 @@
 //!
 //! A lost block then leaves an ordinary notice, which binds every colleague, and which an admin can
 //! settle. The [bars](super::bars) are for when these proofs are lost too.
+//!
+//! A notice cannot be applied. So the latest operations that may be on no other disk are also kept
+//! [bare](crate::bare), just as a colleague would be sent them, and count again once the rest of their past is back.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -9,11 +12,16 @@ use std::{
 };
 
 use tideline_core::{
-    Notice, OpId, Permissions,
+    Notice, OpId,
     codec::{Put, Reader},
+    graph::Cut,
 };
 
-use crate::{Disk, Event, Millis, Replica, limits};
+use crate::{
+    Bare, Disk, Event, Millis, Replica,
+    bare::{self, Hearer},
+    limits,
+};
 
 /// The removals and votes that have had any effect, with their past, ancestors first. Of a longer past
 /// than there is room for, these are the latest, which colleagues are least likely to hold.
@@ -22,15 +30,43 @@ pub struct Proofs {
     /// Every operation that has been added, whether or not there is still room for it.
     added: BTreeSet<OpId>,
     /// The encoding of each that there is room for.
-    kept: VecDeque<Arc<[u8]>>,
-    size_bytes: usize,
+    notices: Latest,
+    /// The encodings of bare packs.
+    spares: Latest,
+    /// The operations that were among them before this load, and so have had their spares.
+    recalled: BTreeSet<OpId>,
     /// How many applied permission operations there were at the last update.
     examined: usize,
 }
 
+/// As many of the last encodings to be added as there is room for.
+#[derive(Clone, Debug, Default)]
+struct Latest {
+    items: VecDeque<Arc<[u8]>>,
+    size_bytes: usize,
+}
+
+impl Latest {
+    fn push(&mut self, room_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) {
+        let mut bytes = Vec::new();
+        encode(&mut bytes);
+        self.size_bytes += bytes.len();
+        self.items.push_back(bytes.into());
+        while self.size_bytes > room_bytes && self.items.len() > 1 {
+            self.size_bytes -= self.items.pop_front().map_or(0, |it| it.len());
+        }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_count(self.items.len());
+        self.items.iter().for_each(|item| out.put(item));
+    }
+}
+
 impl Proofs {
-    /// Adds what is new among `permissions`, and says whether anything was.
-    pub fn update(&mut self, permissions: Permissions) -> bool {
+    /// Adds what is new among the permissions of `replica`, and says whether anything was.
+    pub fn update<D: Disk>(&mut self, replica: &Replica<D>) -> bool {
+        let permissions = replica.dossier.permissions();
         let ledger = permissions.ledger;
         let applied = permissions.graph.ledger().len();
         let examined = std::mem::replace(&mut self.examined, applied);
@@ -55,41 +91,76 @@ impl Proofs {
         let new = permissions.with_past(heads, is_added);
         self.added.extend(new.iter().map(|&entry| ledger.id(entry)));
         for notice in new.iter().filter_map(|&entry| permissions.notice(entry)) {
-            let mut bytes = Vec::new();
-            notice.encode(&mut bytes);
-            self.size_bytes += bytes.len();
-            self.kept.push_back(bytes.into());
-            while self.size_bytes > limits::PROOFS_BYTES {
-                self.size_bytes -= self.kept.pop_front().map_or(0, |it| it.len());
-            }
+            self.notices.push(limits::PROOFS_BYTES, |out| notice.encode(out));
+        }
+        let latest = new.iter().skip(new.len().saturating_sub(limits::SPARED_OPERATIONS));
+        let unspared = latest.filter(|&&it| !self.recalled.contains(&ledger.id(it)));
+        let unspared = Vec::from_iter(unspared.filter_map(|&entry| permissions.notice(entry)));
+        if !unspared.is_empty() {
+            let (mut local, nothing) = (replica.local(0), &Cut::default());
+            // A pack with edits lists the removals that they heed, which takes a walk of the whole ledger.
+            let is_long = applied >= limits::PROOFS_REVIEWED;
+            // They stay on this disk, so it does not matter whether the copy may send any text just now.
+            (local.sendable, local.listening) = (is_long.then_some(nothing), None);
+            let word = bare::word(local, unspared, Hearer::Member, nothing);
+            let word =
+                if is_long { word } else { bare::with_recent_past(local, word, local.me, nothing) };
+            self.add_spares(word.bare());
         }
         !new.is_empty()
     }
 
-    /// About how long their encoding is. It is nothing if there is no proof.
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+    fn add_spares(&mut self, spares: &[Bare]) {
+        for spare in spares {
+            self.spares.push(limits::SPARES_BYTES, |out| spare.encode(out));
+        }
     }
 
-    /// The work of making the bytes for [`Replica::recall_proofs`], which any thread can do.
-    pub fn encoder(&self) -> impl FnOnce() -> Vec<u8> + Send + use<> {
-        let kept = Vec::from_iter(self.kept.iter().cloned());
+    /// About how long their encoding is. It is nothing if there is no proof.
+    pub fn size_bytes(&self) -> usize {
+        self.notices.size_bytes + self.spares.size_bytes
+    }
+
+    /// The work of making two copies for [`Proofs::recall`], which any thread can do. The second is the start
+    /// of the first, and has no spares: losing those costs only an admin's step.
+    pub fn encoder(&self) -> impl FnOnce() -> [Vec<u8>; 2] + Send + use<> {
+        let (notices, spares) = (self.notices.clone(), self.spares.clone());
         move || {
-            let mut bytes = Vec::new();
-            bytes.put_list(&kept, |notice, out| out.put(notice));
-            bytes
+            let mut short = Vec::new();
+            notices.encode(&mut short);
+            let mut whole = short.clone();
+            spares.encode(&mut whole);
+            [whole, short]
         }
+    }
+
+    /// Gives `replica` whatever its disk has lost of the proofs that were `kept`.
+    pub fn recall<D: Disk>(&mut self, replica: &mut Replica<D>, kept: &[u8], now: Millis) {
+        let (dossier, from) = (replica.dossier.id(), &mut Reader::new(kept));
+        let notices = from.list(usize::MAX, "proofs", Notice::decode).unwrap_or_default();
+        let mut spares = from.list(usize::MAX, "spares", Bare::decode).unwrap_or_default();
+        let ids = Vec::from_iter(notices.iter().map(|it| it.permission.id(dossier)));
+        if self.spares.items.is_empty() {
+            self.add_spares(&spares);
+        }
+        self.recalled.extend(&ids);
+        let ledger = replica.dossier.permissions().ledger;
+        let lost = notices.into_iter().zip(ids).filter(|it| ledger.find(it.1).is_none());
+        replica.hold_lost_proofs(lost.map(|it| it.0).collect(), now);
+
+        let permissions = replica.dossier.permissions();
+        let is_notice =
+            |id| permissions.ledger.find(id).is_some_and(|it| permissions.op_of(it).is_none());
+        spares.retain(|it| is_notice(it.id) && !it.is_forged(dossier));
+        replica.handle_bare(&spares, None, now);
     }
 }
 
 impl<D: Disk> Replica<D> {
-    /// Holds as notices those of the proofs that the disk has lost, if they still have any effect.
-    pub fn recall_proofs(&mut self, kept: &[u8], now: Millis) {
+    /// Holds those of some proofs that still have any effect as notices.
+    fn hold_lost_proofs(&mut self, mut lost: Vec<Notice>, now: Millis) {
         let dossier = self.dossier.id();
         let id_of = |notice: &Notice| notice.permission.id(dossier);
-        let kept = Reader::new(kept).list(usize::MAX, "proofs", Notice::decode);
-        let mut lost = kept.unwrap_or_default();
-        lost.retain(|it| self.dossier.permissions().ledger.find(id_of(it)).is_none());
         if lost.is_empty() || !Notice::verify_all(dossier, &lost) {
             return;
         }

@@ -116,6 +116,13 @@ impl<D: Disk> Replica<D> {
         self.review_access(now);
     }
 
+    /// Notes that word of a removal was left for the user, and was gone before they came for it.
+    pub fn note_missed_removal(&mut self, now: Millis) {
+        if !self.must_listen() {
+            self.listen_first(now);
+        }
+    }
+
     /// Notes that the user may have known of a removal, though they have cast no vote here.
     fn listen_first(&mut self, now: Millis) {
         (self.soundness.rollback.must_listen, self.soundness.rollback.listening) = (true, None);

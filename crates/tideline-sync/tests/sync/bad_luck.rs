@@ -141,7 +141,10 @@ fn an_import_is_not_uploaded_again_to_a_colleague_who_gets_it_by_relay() -> Resu
     let end = office.peer("dee").dossier().graph().end();
     let has_all = |fleet: &Fleet| fleet.laptops()[&key("ann")].dossier().graph().end() == end;
     assert!(office.fleet.run_until(60_000, has_all)?.is_some());
-    let [taken, wasted] = ["bob", "ann"].map(|to| office.fleet.sent_bytes[&(key("dee"), key(to))]);
+    // Bob and Cy are as near as each other, so either may be the one who passes it on.
+    let [bob, cy, ann] =
+        ["bob", "cy", "ann"].map(|to| office.fleet.sent_bytes[&(key("dee"), key(to))]);
+    let (taken, wasted) = (bob.max(cy), bob.min(cy).max(ann));
     assert!(wasted < taken / 3, "{wasted} bytes, beside {taken}");
     Ok(())
 }

@@ -105,6 +105,28 @@ fn compaction_shrinks_the_disk_and_all_can_still_be_loaded_and_proven() -> Resul
 }
 
 #[test]
+fn blocks_among_many_grants_are_joined_in_parts_that_can_be_loaded_and_proven() -> Result<()> {
+    let mut office = Office::of_editors(&["cy"])?;
+    for number in 0..100 {
+        office.grant("ann", "cy", [Role::Reader, Role::Editor][number % 2])?;
+        for _ in 0..2 {
+            office.write("ann", "x")?;
+        }
+    }
+    let replica = &mut office.fleet.laptop(key("ann"))?.replica;
+    assert!(replica.is_untidy());
+    while replica.is_untidy() {
+        replica.tidy()?;
+    }
+    assert!((4..=12).contains(&replica.disk().blocks()), "{}", replica.disk().blocks());
+    office.start("ann", office.peer("ann").home());
+    office.sync("cy", "ann")?;
+    assert!(office.agree(&["ann", "cy"]));
+    assert_eq!(office.text("cy").len(), 200);
+    Ok(())
+}
+
+#[test]
 fn an_admin_whose_removal_was_lost_cannot_read_through_a_puppet() -> Result<()> {
     let mut office = Office::with(&[("bob", Role::Admin), ("mal", Role::Admin)])?;
     office.remove("ann", "mal")?;

@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use tideline_core::{Deed, NextLinks, Notice, Op, OpId, Role, codec::Put, graph::Cut};
 use tideline_core_tests::signer_named;
 use tideline_sim::{Link, fleet::Fleet, laptop::Home};
-use tideline_sync::{Bare, Message, Millis, Opening};
+use tideline_sync::{Bare, Message, Millis, Opening, Proofs};
 
 use crate::office::{Office, key};
 
@@ -1310,4 +1310,77 @@ fn a_removal_that_a_third_member_is_known_to_hold_is_passed_on_as_a_mere_notice(
     office.sync("ann", "bob")?;
     assert!(!goes_bare(&office, "ann"), "Bob has built on it");
     Ok(())
+}
+
+/// The two remove each other, and the senior's log is lost before anyone has heard of her side.
+#[test]
+fn a_restored_copys_removal_and_the_typing_that_it_follows_come_back_from_its_proofs() -> Result<()>
+{
+    let mut office = Office::with(&[("cy", Role::Admin), ("bob", Role::Editor)])?;
+    office.fleet.laptop(key("ann"))?.replica.note_restored(0);
+    office.write("ann", "Unsent. ")?;
+    office.remove("ann", "cy")?;
+    office.remove("cy", "ann")?;
+    office.sync("cy", "bob")?;
+    let mut kept = Proofs::default();
+    kept.update(&office.peer("ann").replica);
+    let [proofs, _] = kept.encoder()();
+    office.start("ann", Home { proofs, ..Home::default() });
+
+    office.sync("ann", "bob")?;
+    office.sync("ann", "bob")?;
+    assert!(is_settled(&office) && office.text("bob").contains("Unsent. "));
+    assert_eq!(office.peer("bob").dossier().roster().role(key("ann")), Some(Role::Admin));
+    Ok(())
+}
+
+/// Cy has removed Dee, written a secret and removed Eve, so the secret goes bare with the second removal.
+fn with_a_secret_between_two_removals() -> Result<Office> {
+    let editors = ["bob", "dee", "eve"].map(|name| (name, Role::Editor));
+    let mut office = Office::with(&[&[("cy", Role::Admin)][..], &editors].concat())?;
+    office.remove("cy", "dee")?;
+    office.write("cy", "Not for Dee.")?;
+    office.remove("cy", "eve")?;
+    Ok(office)
+}
+
+/// The word of both removals, with only Cy's own operations bare, as when the others are long in the past.
+fn word_of_cy_alone(office: &Office) -> Message {
+    let word = word_of(office, "cy");
+    Message::NoticesWithBare(word.notices().into(), word.bare()[..1].into())
+}
+
+/// Has Dee call Bob, whose copy holds that word and no operation.
+fn assert_bob_keeps_the_secret(mut office: Office) -> Result<()> {
+    let bob = office.peer("bob").dossier();
+    ensure!(bob.graph().ledger().is_empty() && !bob.permissions().notices.is_empty());
+    let record = office.record();
+    office.sync("dee", "bob")?;
+    assert_eq!(office.text("dee"), "");
+    let told = record.borrow();
+    let mut to_dee = told.iter().filter(|it| it.0 == key("dee")).flat_map(|it| it.1.bare());
+    assert!(!to_dee.any(Bare::has_edits));
+    Ok(())
+}
+
+#[test]
+fn a_first_copy_that_has_brought_only_word_so_far_keeps_its_text_from_the_removed() -> Result<()> {
+    let mut office = with_a_secret_between_two_removals()?;
+    office.start("bob", Home::default());
+    office.dial_by_hand("cy", "bob", Opening::Requested)?;
+    office.say("cy", "bob", &word_of_cy_alone(&office))?;
+    let now = office.fleet.now;
+    office.fleet.laptop(key("bob"))?.replica.detach(key("cy"), now);
+    assert_bob_keeps_the_secret(office)
+}
+
+#[test]
+fn so_does_a_copy_that_has_lost_its_log_and_kept_the_word() -> Result<()> {
+    let mut office = with_a_secret_between_two_removals()?;
+    office.start("bob", Home::default());
+    office.dial_by_hand("cy", "bob", Opening::Requested)?;
+    office.say("cy", "bob", &word_of_cy_alone(&office))?;
+    let notices = office.peer("bob").home().notices;
+    office.start("bob", Home { notices, ..Home::default() });
+    assert_bob_keeps_the_secret(office)
 }

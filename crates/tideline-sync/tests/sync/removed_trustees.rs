@@ -332,6 +332,39 @@ fn a_quorum_can_readmit_her_without_showing_her_anything_unless_her_remover_says
     Ok(())
 }
 
+/// Nor is she first asked to hand her vote to others. A charter links no text, but whoever it makes a quorum
+/// can then carry any motion unseen by her.
+#[test]
+fn a_charter_that_does_without_her_needs_no_text_and_gives_its_proposer_the_dossier() -> Result<()>
+{
+    let mut office = board()?;
+    office.remove("ann", "cat")?;
+    office.sync("cat", "ann")?;
+    let mut known_to_cat = office.copy("ann");
+    office.write("ann", "A secret.")?;
+    office.sync("ben", "ann")?;
+    let (trustees, upholds, drops) = (vec![key("ben")], Vec::new(), Vec::new());
+    let deeds = vec![Deed::Charter { follows: Op(0), trustees, quorum: 1, upholds, drops }];
+    let charter = known_to_cat.graph().end();
+    sign(&mut known_to_cat, "ben", Act { deeds, endorses: true })?;
+    let graph = known_to_cat.graph();
+    let block = graph.block(charter..graph.end())?;
+    for name in ["ben", "cat"] {
+        office.fleet.laptop(key(name))?.replica.import(&block.pack, 0)?;
+    }
+    let vote = Deed::Endorse(applied(&office, "cat", graph.id(charter))?);
+    office.act("cat", |_, _| Ok(vec![vote].into()))?;
+    office.sync("cat", "ben")?;
+    assert_eq!(office.text("cat"), "Before. ");
+    assert_eq!(office.peer("ben").dossier().roster().trustees(), [key("ben")]);
+
+    let deeds = vec![Deed::Revoke(key("ann"), Vec::new())];
+    office.act("ben", |_, _| Ok(Act { deeds, endorses: true }))?;
+    let bens = office.peer("ben").dossier();
+    assert_eq!((bens.roster().role(key("ann")), bens.now().documents().len()), (None, 0));
+    Ok(())
+}
+
 /// Ben's motion keeps only Ann's first word, which its notice does not show.
 #[test]
 fn she_can_see_what_her_vote_would_exclude_of_the_text_that_she_holds() -> Result<()> {

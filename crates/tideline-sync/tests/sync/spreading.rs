@@ -50,6 +50,22 @@ fn an_edit_crosses_each_link_of_the_tree_once_even_after_its_root_has_gone() -> 
     Ok(())
 }
 
+#[test]
+fn a_parent_whose_machine_is_silent_is_left_at_once() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    let (frozen, others) = (key(names[0]), &names[1..]);
+    let record = office.record();
+    for name in others {
+        let now = office.fleet.now;
+        office.fleet.laptop(key(name))?.replica.handle_silence(frozen, now);
+    }
+    office.fleet.run(1)?;
+    let leaves = |it: &Message| matches!(it, Message::Place(it) if it.tie == Tie::None);
+    let told = record.borrow().iter().filter(|(to, it)| *to == frozen && leaves(it)).count();
+    assert_eq!(told, 2 * STRIDES.len());
+    Ok(())
+}
+
 /// The honest members of a crowd in which a third withhold, the root among them.
 fn crowd_with_withholders() -> Result<(Office, Vec<&'static str>)> {
     let (mut office, mut names) = crowd()?;
@@ -183,11 +199,29 @@ fn a_member_who_keeps_changing_place_cannot_keep_the_tree_moving() -> Result<()>
     office.fleet.run(1000)?;
     let record = office.record();
     for root in [[0; 32], [u8::MAX; 32]].map(Key).into_iter().cycle().take(1000) {
-        office.say("mal", "ann", &Message::Place(Place { root, hops: 0, tie: Tie::None }))?;
+        office.say("mal", "ann", &Message::Place(Place::of_root(root)))?;
         office.fleet.run(10)?;
     }
     let moves = count(&record, |it| matches!(it, Message::Place(_)));
     assert!((1..300).contains(&moves), "{moves}");
+    Ok(())
+}
+
+#[test]
+fn a_member_who_was_restless_is_believed_again_without_another_word() -> Result<()> {
+    let mut office = Office::of_editors(&["mal"])?;
+    office.connect("mal", "ann")?;
+    office.fleet.run(1000)?;
+    let place = |root| Message::Place(Place::of_root(Key([root; 32])));
+    (0..100).try_for_each(|_| office.say("mal", "ann", &place(u8::MAX)).map(drop))?;
+    office.fleet.run(500)?;
+    let record = office.record();
+    office.say("mal", "ann", &place(0))?;
+    let follows = |it: &Message| matches!(it, Message::Place(it) if it.root == Key([0; 32]));
+    office.fleet.run(500)?;
+    assert_eq!(count(&record, follows), 0);
+    office.fleet.run(4000)?;
+    assert!(count(&record, follows) > 0);
     Ok(())
 }
 
@@ -244,5 +278,52 @@ fn a_laptop_that_returns_to_a_busy_dossier_is_sent_what_it_missed_once() -> Resu
     assert!(office.converge(&["ann", "bob", "cy", "dee"], 5000)?.is_some());
     let duplicates = partners.map(|partner| office.progress("dee", partner).duplicates);
     assert!(duplicates.iter().sum::<u64>() < MISSED as u64, "{duplicates:?}");
+    Ok(())
+}
+
+#[test]
+fn those_who_are_behind_relay_nothing_and_are_pushed_seldom_even_the_root() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    let (laggards, others): (Vec<&str>, Vec<&str>) = (
+        names.iter().step_by(8).copied().collect(),
+        names.chunks(8).flat_map(|it| &it[1..]).copied().collect(),
+    );
+    for name in &laggards {
+        let now = office.fleet.now;
+        let replica = &mut office.fleet.laptop(key(name))?.replica;
+        replica.set_behind(true);
+        replica.handle_timeout(now);
+    }
+    office.fleet.run(5000)?;
+    let record = office.record();
+    let relayed = |office: &Office| -> u64 {
+        let from = |name| {
+            let replica = &office.peer(name).replica;
+            Vec::from_iter(laggards.iter().filter_map(|it| replica.progress(key(it))))
+        };
+        others.iter().flat_map(|name| from(name)).map(|it| it.received + it.duplicates).sum()
+    };
+    let before = relayed(&office);
+    for edit in 0..EDITS {
+        office.insert(others[edit * 13 % others.len()], Some(0), "x")?;
+        office.fleet.run(GAP)?;
+    }
+    assert!(office.converge(&names, 2000)?.is_some());
+    assert_eq!(relayed(&office), before);
+    let packs_for = |name: &&str| {
+        let is_pack =
+            |it: &&(Key, Message)| it.0 == key(name) && matches!(it.1, Message::Pack { .. });
+        record.borrow().iter().filter(is_pack).count()
+    };
+    let (most, fewest) = (laggards.iter().map(packs_for).max(), others.iter().map(packs_for).min());
+    assert!(most <= Some(5) && fewest >= Some(12), "{most:?} {fewest:?}");
+
+    // A removal waits for no rest.
+    office.connect("ann", others[0])?;
+    office.fleet.run(2000)?;
+    office.insert(others[0], Some(0), "x")?;
+    office.fleet.run(300)?;
+    office.remove("ann", others[1])?;
+    assert!(office.converge(&[&["ann"], &laggards[..]].concat(), 500)?.is_some());
     Ok(())
 }

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tideline_core::{Digest, Key, Log, Op, OpId, Role, graph::Name};
 use tideline_sim::Link;
 use tideline_sync::{
-    CopyState, End, Incoming, Message, Millis, Notice, Opening, Place, Query, Status, Tie, Tips,
+    CopyState, End, Incoming, Message, Millis, Notice, Opening, Place, Query, Status, Tips,
 };
 
 use crate::office::{Office, ROUND_TRIP, key};
@@ -119,7 +119,7 @@ impl Stream {
             Trick::Offer => vec![Message::Got(vec![made_up]), Message::RequestToSend(None)],
             Trick::AskToSend => vec![Message::RequestToSend(Some(made_up))],
             Trick::BeTheRoot => {
-                vec![Message::Place(Place { root: Key([0; 32]), hops: 0, tie: Tie::None })]
+                vec![Message::Place(Place::of_root(Key([0; 32])))]
             }
             _ => Vec::new(),
         }

@@ -4,17 +4,18 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    self as core, Author, Char, Choice, Dossier, Op, Refusal, Reversal, Revision, Ruling,
+    self as core, Answering, Author, Char, Choice, Dossier, Op, Refusal, Reversal, Revision, Ruling,
 };
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     diff,
     misplaced::{Layout, Mending, Misplacement},
+    opposite_answers::AnswerDispute,
     repeats::{Pruning, Repeat},
     rival_formats::FormatDispute,
     struck,
-    surveys::{Place, Surveys},
+    surveys::{Place, Surveys, threads_for},
 };
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, timeline::Timeline,
@@ -23,6 +24,8 @@ use crate::{
 /// A list ends after so many collisions, or once its texts are so long. Choosing brings up the rest.
 const LISTED: usize = 200;
 const LISTED_BYTES: usize = 1 << 20;
+/// A [brief](Scope::brief) list quotes so many.
+const LISTED_BRIEFLY: usize = 10;
 /// So much of its line is quoted on each side of a [`Remnant`].
 const NEAR_CHARS: u32 = 100;
 /// An id begins with so many digits that depend on its place alone, so that choosing need not work
@@ -112,11 +115,14 @@ pub struct Wording {
 }
 
 /// Which collisions to list.
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Scope {
     /// The id of the one document whose collisions are wanted.
     pub document: Option<String>,
+    /// Whether a few are enough, as for a warning, if there are too many to list them all. They then have no wordings.
+    #[serde(default)]
+    pub brief: bool,
 }
 
 /// Which version's collisions to list.
@@ -155,6 +161,8 @@ pub(super) enum Settling {
     Mending(Mending),
     /// The removal of a second copy, or the record that it is wanted.
     Pruning(Pruning),
+    /// The last word on a suggestion.
+    Answer(Answering),
 }
 
 /// The collisions in the documents that are not deleted.
@@ -218,9 +226,13 @@ impl Scope {
             Some(id) => surveys.places_in(dossier, id),
             None => surveys.places(dossier),
         };
-        let mut collisions = Collisions::at(dossier, &places);
+        let mut collisions = match self.brief && places.len() > LISTED {
+            true => Collisions::quoted(dossier, &places),
+            false => Collisions::at(dossier, &places),
+        };
         Layout::all(dossier, document).for_each(|it| collisions.add(it.marks()));
         collisions.add(FormatDispute::all(dossier, document).iter().map(FormatDispute::describe));
+        collisions.add(AnswerDispute::all(dossier, document).iter().map(AnswerDispute::describe));
         collisions.add(Repeat::all(dossier, document, &places).iter().map(Repeat::describe));
         collisions
     }
@@ -231,6 +243,7 @@ impl Settling {
         let first = author.graph().end();
         match self {
             Self::Choice(choice) => author.choose(&choice),
+            Self::Answer(answer) => Ok(author.answer(&[answer])?.unwrap_or(first)),
             Self::Mending(Mending { sentence, rewrite }) => {
                 sentence.iter().try_for_each(|it| author.choose(it).map(drop))?;
                 author.revise(&[Revision::Rewrite(rewrite)]).map(|()| first)
@@ -253,6 +266,10 @@ impl Choose {
         let disputes = FormatDispute::all(dossier, document);
         if let Some(format) = FormatDispute::plan(&disputes, self).filter(|_| is_named) {
             return format.map(|rewrite| Settling::Mending(Mending { sentence: None, rewrite }));
+        }
+        let answers = AnswerDispute::all(dossier, document);
+        if let Some(answer) = AnswerDispute::plan(&answers, self).filter(|_| is_named) {
+            return answer.map(Settling::Answer);
         }
         let mut layouts = Layout::all(dossier, document);
         if let Some(mending) = is_named.then(|| layouts.find_map(|it| it.plan(self))).flatten() {
@@ -317,6 +334,27 @@ impl Collisions {
         }
     }
 
+    /// Quotes the first few, which takes no reading of their history.
+    fn quoted(dossier: &Dossier, places: &[Place]) -> Self {
+        let quote = |place: &Place| {
+            let (root, at) = (place.document.root, dossier.position_of(place.first));
+            let sentence = || {
+                let positions = dossier.sentences_around(root, at..at);
+                let mut collision = core::Collision::default();
+                (collision.root, collision.positions) = (root, at..positions.end);
+                collision
+            };
+            let mut quoted =
+                describe(dossier, place, &place.lines.clone().unwrap_or_else(sentence));
+            quoted.id.truncate(PLACE_DIGITS);
+            quoted
+        };
+        Self {
+            total: places.len(),
+            listed: places.iter().take(LISTED_BRIEFLY).map(quote).collect(),
+        }
+    }
+
     pub(crate) fn at(dossier: &Dossier, places: &[Place]) -> Self {
         let (mut listed, mut bytes) = (Vec::<Collision>::new(), 0);
         let mut unlisted = places.len();
@@ -350,7 +388,8 @@ fn collisions_at<'a>(
     places: &'a [Place],
 ) -> impl Iterator<Item = (usize, core::Collision)> + 'a {
     let sentences = Vec::from_iter((0..places.len()).filter(|&it| places[it].lines.is_none()));
-    let found = dossier.collisions_at(sentences.clone().into_iter().map(|it| places[it].first));
+    let firsts = sentences.iter().map(|&it| places[it].first).collect();
+    let found = dossier.collisions_on_threads_at(threads_for(dossier), firsts);
     let mut found = found.map(move |(nth, it)| (sentences[nth], it)).peekable();
     places.iter().enumerate().filter_map(move |(index, place)| match &place.lines {
         Some(lines) => Some((index, lines.clone())),

@@ -31,7 +31,7 @@ use crate::{
     history::why::{self, Explanation, Ground},
     lookup,
     service::Desk,
-    sharing::share_out,
+    sharing::{origin_of, share_out},
 };
 
 /// The passages in one answer. The rest are reached by skipping these.
@@ -436,7 +436,7 @@ impl Listing {
             others(dossier, by).into_iter().partition(is_format);
         let unlisted = (unread.len() + put_aside.len()).saturating_sub(PASSAGES_LISTED)
             + (others.len() + formats.len()).saturating_sub(OTHERS_LISTED);
-        let origin = |&op: &Op| (view.graph().author(op), op);
+        let origin = |&op: &Op| origin_of(view.graph(), op);
         let mut others = share_out(others, OTHERS_LISTED, origin);
         others.extend(share_out(formats, OTHERS_LISTED - others.len(), origin));
         Ok(Excluded {
@@ -521,6 +521,7 @@ pub(super) fn describe(attribute: Attribute, value: &str) -> String {
         Attribute::LINK => "a link",
         Attribute::NOTE => "a footnote",
         Attribute::DIRECTION => "the direction of a paragraph",
+        Attribute::ANCHOR => "the target of a reference",
         _ => "formatting",
     };
     format!("{} {name}", if value.is_empty() { "removed" } else { "added" })

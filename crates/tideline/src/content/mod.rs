@@ -10,6 +10,7 @@ pub(crate) mod dismissed;
 pub(crate) mod documents;
 pub(crate) mod excluded;
 pub(crate) mod misplaced;
+pub(crate) mod opposite_answers;
 mod recovery;
 pub(crate) mod repeats;
 mod restored_filing;

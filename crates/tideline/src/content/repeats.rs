@@ -2,10 +2,13 @@
 //!
 //! Every wording removes the second copy, so people who choose differently at once cannot remove both.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use tideline_core::{
-    Attribute, Change, Document, Dossier, Edit, Op, RepeatedDocument, RepeatedText, Rewrite,
+    Attribute, Change, Char, Document, Dossier, Edit, Op, RepeatedDocument, RepeatedText, Rewrite,
     Setting, Spans, Styling,
 };
 
@@ -34,12 +37,19 @@ pub(super) struct Pruning {
 }
 
 impl<'a> Repeat<'a> {
-    /// Those in all the listed documents, or in the one with this id. Text that has a collision at one of
-    /// these `places` waits until that is settled, which often removes a copy.
+    /// Those in all the listed documents, or in the one with this id. If either copy has orphans, or a collision
+    /// at one of these `places`, it waits until that is settled, which often removes a copy.
     pub fn all(dossier: &'a Dossier, id: Option<&str>, places: &[Place]) -> Vec<Self> {
         let is_wanted = |it: &Document| id.is_none_or(|id| it.id.to_string() == id);
-        let marked = places.iter().map(|it| (it.document.root, dossier.position_of(it.first)));
-        let (marked, mut all) = (BTreeSet::from_iter(marked), Vec::new());
+        let mut marked = BTreeMap::<Char, Vec<Range<u32>>>::new();
+        for Place { document, first, lines } in places {
+            let at = dossier.position_of(*first);
+            let own = (document.root, lines.as_ref().map_or(at..at, |it| it.positions.clone()));
+            for (root, positions) in lines.iter().flat_map(|it| it.elsewhere.clone()).chain([own]) {
+                marked.entry(root).or_default().push(positions);
+            }
+        }
+        let mut all = Vec::new();
         let moved = dossier.lines_moved_twice();
         for document in dossier.now().documents().into_iter().filter(is_wanted) {
             let (root, mut texts) = (document.root, dossier.repeated_text(document.root));
@@ -47,12 +57,26 @@ impl<'a> Repeat<'a> {
             let own =
                 moved.iter().filter(|it| it.0 == root && !added.contains(&it.1.copies[1].start));
             texts.extend(own.map(|it| it.1.clone()));
+            if texts.is_empty() {
+                continue;
+            }
+            let mut marked = marked.remove(&root).unwrap_or_default();
+            marked.extend(dossier.orphans(root).into_iter().map(|it| it.positions));
+            marked.sort_unstable_by_key(|it| it.start);
+            let mut reach = 0;
+            marked
+                .iter_mut()
+                .for_each(|it| (reach, it.end) = (reach.max(it.end), reach.max(it.end)));
             for text in texts {
-                let Range { start, end } = match text.copies[0].start..text.copies[1].end {
-                    lines if text.has_head && !text.original.is_empty() => lines,
-                    words => dossier.sentences_around(root, words),
+                let is_marked = |copy: &Range<u32>| {
+                    let Range { start, end } = match copy.clone() {
+                        lines if text.has_head && !text.original.is_empty() => lines,
+                        words => dossier.sentences_around(root, words),
+                    };
+                    let earlier = &marked[..marked.partition_point(|it| it.start < end)];
+                    earlier.last().is_some_and(|it| start <= it.end)
                 };
-                if marked.range((root, start)..(root, end)).next().is_none() {
+                if !text.copies.iter().any(is_marked) {
                     all.push(Self {
                         dossier,
                         documents: [document.clone(), document.clone()],

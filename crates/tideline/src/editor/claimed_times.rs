@@ -1,6 +1,6 @@
 //! When operations are said to have been signed. No verdict depends on that.
 
-use std::collections::BTreeMap;
+use std::{cell::RefCell, collections::BTreeMap};
 
 use tideline_core::{
     Op,
@@ -11,13 +11,13 @@ use tideline_core::{
 /// along its branch, so a list cannot afford to walk to one from each of its items.
 pub(crate) struct ClaimedTimes<'a> {
     graph: &'a Graph,
-    by_position: BTreeMap<(BranchId, u32), u32>,
+    /// By the position of each signature that has been found: the earliest seq known to lead to it, and its time.
+    found: RefCell<BTreeMap<(BranchId, u32), (u32, u32)>>,
 }
 
 impl<'a> ClaimedTimes<'a> {
     pub fn in_graph(graph: &'a Graph) -> Self {
-        let times = graph.proofs().map(|(op, proof)| (graph.position(op), proof.claimed_at_s));
-        Self { graph, by_position: times.collect() }
+        Self { graph, found: RefCell::default() }
     }
 
     /// Whether [`ClaimedTimes::of`] gives the time of a later edit, and so only says that `op` was no later.
@@ -32,6 +32,14 @@ impl<'a> ClaimedTimes<'a> {
 
     fn of_signature(&self, op: Op) -> Option<u32> {
         let (branch, seq) = self.graph.position(op);
-        self.by_position.range((branch, seq)..=(branch, u32::MAX)).next().map(|(_, &time)| time)
+        let mut found = self.found.borrow_mut();
+        let next = found.range((branch, seq)..=(branch, u32::MAX)).next();
+        if let Some((_, &(_, time))) = next.filter(|(_, (from, _))| *from <= seq) {
+            return Some(time);
+        }
+        let proven = self.graph.next_proven(op)?;
+        let time = self.graph.proof(proven)?.claimed_at_s;
+        found.insert(self.graph.position(proven), (seq, time));
+        Some(time)
     }
 }

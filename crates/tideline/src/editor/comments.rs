@@ -39,6 +39,9 @@ pub struct Thread {
 pub struct Remark {
     id: String,
     author: Person,
+    /// The name that a file gave its author, if it was imported. Nothing proves that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    claimed_author: Option<String>,
     text: String,
     is_reworded: bool,
     claimed_at_s: Option<u32>,
@@ -198,6 +201,7 @@ fn describe(dossier: &Dossier, times: &ClaimedTimes, thread: &core::Thread) -> T
     let remark = |remark: &core::Remark| Remark {
         id: graph.id(remark.op).to_string(),
         author: Person::of(&view, remark.author),
+        claimed_author: remark.claimed_author.map(String::from),
         is_reworded: remark.rewording.is_some(),
         text: remark.text.into(),
         claimed_at_s: times.of(remark.op),

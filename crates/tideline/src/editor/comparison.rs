@@ -13,7 +13,6 @@ use tideline_core::{
 use utoipa::ToSchema;
 
 use super::{
-    chars_of,
     excerpts::{Striking, words_after, words_before},
     formats::{LISTED_REFORMATTINGS, Reformatted, pictures_of, reformatted},
     redline::{self, Change},
@@ -100,7 +99,7 @@ struct Side<'a> {
     /// Which character is at each position.
     chars: Vec<Char>,
     /// Who has deleted what in the other version.
-    deleters: Deleters,
+    deleters: Deleters<'a>,
     struck: Striking,
     /// The characters of the edits that both versions hold and only one counts, in order.
     excluded: Vec<Range<Char>>,
@@ -254,14 +253,20 @@ fn places_after(changes: &[Change], at: usize) -> RangeInclusive<usize> {
 
 impl<'a> Side<'a> {
     fn of(dossier: &'a Dossier, view: &View, other: &'a View<'a>, root: Char, fate: Fate) -> Self {
-        let chars = view.shown_chars(root).flatten().collect();
-        let differing = view.edits_that_differ(other).into_iter();
-        let excluded = differing.filter(|it| view.holds(it.first()) && other.holds(it.first()));
+        let (graph, stretches) = (view.graph(), Vec::from_iter(view.shown_chars(root)));
+        let mut chars = Vec::with_capacity(stretches.iter().map(Range::len).sum());
+        stretches.iter().for_each(|it| chars.extend(it.clone()));
+        let mut text = Vec::with_capacity(chars.len());
+        text.extend(graph.spell(stretches).chars());
+        let excluded = view.seqs_that_differ(other).into_iter().flat_map(|(id, seqs)| {
+            let held = view.seqs(id).end.min(other.seqs(id).end);
+            graph.pieces_on(id, seqs.start..seqs.end.min(held))
+        });
         let excluded = union(excluded.flat_map(|it| it.chars()));
         Self {
             dossier,
             other,
-            text: chars_of(view, root),
+            text,
             chars,
             deleters: other.deleters(),
             struck: Striking::of(view, root),

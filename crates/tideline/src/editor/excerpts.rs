@@ -11,7 +11,9 @@ use super::redline::word_ends;
 const LOOKAHEAD_CHARS: usize = 40;
 
 /// The positions of a document that are struck through, in order.
-pub(super) struct Striking(Vec<Range<usize>>);
+#[derive(minicbor::Encode, minicbor::Decode)]
+#[cbor(transparent)]
+pub(crate) struct Striking(Vec<Range<usize>>);
 
 impl Striking {
     pub fn of(view: &View, root: Char) -> Self {

@@ -55,7 +55,7 @@ pub async fn file(service: &Service, dossier: &str, request: Filing) -> Result<S
         let op = request.sign(desk)?;
         Ok(desk.signed(op))
     };
-    service.with(dossier, carry_out).await
+    service.with_complete(dossier, carry_out).await
 }
 
 impl Filing {

@@ -20,13 +20,13 @@ const EVERY_SLOT: Range<u32> = 0..u32::MAX;
 
 /// Values of attributes over ranges of slots. Slot 0 is the start of the document, and slot `n + 1`
 /// is the character at position `n`. The format's documentation lists the values.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Formats {
     values: Vec<String>,
     spans: Vec<FormatSpan>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FormatSpan {
     attribute: Attribute,
     from: u32,
@@ -35,7 +35,7 @@ pub struct FormatSpan {
     value: usize,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Attribute {
     Paragraph,
@@ -47,10 +47,11 @@ pub enum Attribute {
     Link,
     Note,
     Direction,
+    Anchor,
 }
 
 /// In the order of [`Attribute`]'s variants.
-const ATTRIBUTES: [(Attribute, core::Attribute); 9] = [
+const ATTRIBUTES: [(Attribute, core::Attribute); 10] = [
     (Attribute::Paragraph, core::Attribute::PARAGRAPH),
     (Attribute::Bold, core::Attribute::BOLD),
     (Attribute::Italic, core::Attribute::ITALIC),
@@ -60,6 +61,7 @@ const ATTRIBUTES: [(Attribute, core::Attribute); 9] = [
     (Attribute::Link, core::Attribute::LINK),
     (Attribute::Note, core::Attribute::NOTE),
     (Attribute::Direction, core::Attribute::DIRECTION),
+    (Attribute::Anchor, core::Attribute::ANCHOR),
 ];
 
 impl Attribute {

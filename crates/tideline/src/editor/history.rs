@@ -1,9 +1,9 @@
 //! Reading and comparing earlier [versions](super::versions).
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::Serialize;
-use tideline_core::{Document, Dossier, Op, View, graph::Cut};
+use tideline_core::{Document, Dossier, Op, View};
 use utoipa::ToSchema;
 
 use super::{
@@ -12,7 +12,11 @@ use super::{
     find_document,
     formats::Formats,
 };
-use crate::{Person, Position, Problem, Service, Viewed, sharing::share_out, timeline::Timeline};
+use crate::{
+    Person, Position, Problem, Service, Viewed,
+    sharing::{origin_of, share_out},
+    timeline::Timeline,
+};
 
 /// A page offers no more documents than a person would look through.
 const LISTED_DOCUMENTS: usize = 100;
@@ -99,14 +103,7 @@ pub async fn version(
 /// The operations of a version that no other is known to have followed. Order of arrival, claimed times
 /// and excluded work differ from laptop to laptop, so they have no say.
 fn last_of(dossier: &Dossier, version: &View) -> Vec<Op> {
-    let (graph, mut past) = (dossier.graph(), Cut::default());
-    let mut tips = version.essentials().tips(graph);
-    tips.sort_unstable_by_key(|&it| Reverse(it));
-    tips.retain(|&tip| {
-        let is_last = !past.contains(graph, tip);
-        graph.add_history(&mut past, [tip]);
-        is_last
-    });
+    let mut tips = dossier.graph().latest_of(version.essentials().tips(dossier.graph()));
     let witnesses = if tips.len() <= COMPARED_TIPS { tips.clone() } else { Vec::new() };
     tips.retain(|&tip| !witnesses.iter().any(|&it| it != tip && dossier.had_seen(it, tip)));
     tips
@@ -133,7 +130,7 @@ fn pictures<'a>(
 fn excluded_since(then: &View, now: &View) -> Vec<PastDocument> {
     let mut documents = then.documents();
     documents.retain(|it| now.document_with_id(it.id).is_none());
-    let origin = |it: &Document| (then.graph().author(it.op), it.op);
+    let origin = |it: &Document| origin_of(then.graph(), it.op);
     let describe = |it: Document| PastDocument { id: it.id.to_string(), name: it.name };
     share_out(documents, LISTED_DOCUMENTS, origin).into_iter().map(describe).collect()
 }

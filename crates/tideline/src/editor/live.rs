@@ -99,10 +99,12 @@ impl<S: Stream<Item = String> + Sink<String> + Unpin> Connection<S> {
         loop {
             let job = move |desk: &mut Desk| {
                 let handled = session.handle(desk, request);
-                Ok((handled, session.copy_for_formats(desk.dossier()), session))
+                let is_sound = !session.is_void;
+                Ok(is_sound.then(|| (handled, session.copy_for_formats(desk.dossier()), session)))
             };
             let (handled, reformatted);
-            (handled, reformatted, session) = self.service.with(&self.dossier, job).await.ok()?;
+            (handled, reformatted, session) =
+                self.service.with(&self.dossier, job).await.ok()??;
             match handled {
                 Handled::Done(replies, scene) => {
                     self.send(encode(replies)?).await?;

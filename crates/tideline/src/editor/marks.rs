@@ -1,6 +1,6 @@
 //! What is drawn over the text that is on screen: who wrote it, who holds it, comments and cursors.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter, ops::Range};
 
 use serde::Serialize;
 use tideline_core::{Char, Dossier, Key, Log, Op, graph::Cut};
@@ -12,13 +12,16 @@ use super::{
     position_after,
     presence::Cursor,
     receipts::{Reach, Receipts},
+    suggestions::Suggestion,
 };
-use crate::sharing::share_out;
+use crate::sharing::{origin_of, share_out};
 
 /// More than any screen shows.
 const WINDOW_CHARS: usize = 16_000;
 /// The marks are sent again after every change, so a flood of comments must not make them long.
 const MARKED_THREADS: usize = 2000;
+/// Nor a flood of suggestions, each of which counts once more for each kilobyte.
+const MARKED_SUGGESTIONS: usize = 500;
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
 pub struct Marks {
@@ -32,6 +35,10 @@ pub struct Marks {
     cursors: Vec<Cursor>,
     /// Where the open comments of the document are, on screen or not.
     threads: Vec<Commented>,
+    /// The suggestions that are on screen.
+    suggestions: Vec<Suggestion>,
+    /// How many wait in the whole document.
+    suggested: usize,
 }
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
@@ -99,8 +106,12 @@ impl Marker {
             from: dossier.position_of(first),
             to: position_after(&dossier, last),
         };
+        let from = position_after(&dossier, left);
+        let (suggestions, suggested) = suggestions_at(&dossier, root, from..from + length as u32);
         Marks {
-            from: position_after(&dossier, left),
+            from,
+            suggestions,
+            suggested,
             spans,
             authors,
             latest: tips.max().map(|op| self.receipts.reckoner(&dossier).reach(op)),
@@ -133,6 +144,24 @@ impl Marker {
 fn open_threads(dossier: &Dossier, root: Char) -> Vec<(Op, Char, Char)> {
     let (graph, mut threads) = (dossier.graph(), dossier.now().threads());
     threads.retain(|thread| thread.document == graph.origin(root).0 && !thread.resolved);
-    let threads = share_out(threads, MARKED_THREADS, |thread| (graph.author(thread.op), thread.op));
+    let threads = share_out(threads, MARKED_THREADS, |thread| origin_of(graph, thread.op));
     threads.into_iter().map(|thread| (thread.op, thread.first, thread.last)).collect()
+}
+
+/// The suggestions that touch some positions of a document, and how many the whole of it has.
+fn suggestions_at(
+    dossier: &Dossier,
+    root: Char,
+    positions: Range<u32>,
+) -> (Vec<Suggestion>, usize) {
+    let (view, mut all) = (dossier.now(), dossier.suggestions());
+    all.retain(|it| it.root == root);
+    let near = all
+        .iter()
+        .filter(|it| it.positions.start <= positions.end && positions.start <= it.positions.end);
+    let weighed = near.flat_map(|it| iter::repeat_n(it, 1 + (it.suggested.bytes() >> 10)));
+    let origin = |it: &&tideline_core::Suggestion| origin_of(dossier.graph(), it.original);
+    let mut listed = share_out(weighed.collect(), MARKED_SUGGESTIONS, origin);
+    listed.dedup_by_key(|it| it.op);
+    (listed.into_iter().map(|it| Suggestion::of(&view, it)).collect(), all.len())
 }

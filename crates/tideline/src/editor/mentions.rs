@@ -1,6 +1,6 @@
 //! Whom an `@` in a comment names.
 
-use super::folding::fold;
+use crate::search::folding::folded;
 
 /// Whether a remark has an `@` before someone's name or its first words, as a search matches them, which fits none
 /// of the `others` better. An `@` within a word, as in an e-mail address, names nobody.
@@ -12,12 +12,6 @@ pub(super) fn mentions(text: &str, name: &str, others: &[&str]) -> bool {
         let own = fit(rest, &name);
         own.is_some() && others.iter().all(|other| fit(rest, other) <= own)
     })
-}
-
-fn folded(text: &str) -> String {
-    let mut plain = String::new();
-    text.chars().for_each(|char| fold(char, |it| plain.push(it)));
-    plain
 }
 
 /// Other scripts do not count, since some put no space before a name.

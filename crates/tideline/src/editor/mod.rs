@@ -3,20 +3,22 @@
 //! The browser holds no operations and no keys. It holds one document's text and a queue of edits,
 //! and `protocol.rs` says how the two are kept in step with the peer.
 
+mod answers;
 mod apart;
 mod bookmarks;
 pub(crate) mod claimed_times;
 mod comments;
 mod comparison;
 mod crossing;
+mod drafts;
 mod evidence;
-mod excerpts;
+pub(crate) mod excerpts;
 mod filing;
-mod folding;
 mod formats;
 mod history;
 mod live;
 mod marks;
+mod markup;
 mod mentions;
 mod news;
 mod outdated_copies;
@@ -30,27 +32,32 @@ mod queue_history;
 mod receipts;
 mod redline;
 mod resume;
-mod search;
 pub(crate) mod session;
 pub(crate) mod stints;
+pub(crate) mod suggestions;
 mod unread;
 mod unread_events;
+mod unread_news;
 mod unread_stages;
 pub(crate) mod versions;
 mod watching;
 mod way_back;
 
+pub(crate) use self::unread_news::unread_news;
 pub use self::{
+    answers::{Answer, Answered, answer},
     comments::{Commentary, Thread, remark, threads},
     comparison::Comparison,
+    drafts::{Based, Draft, Redlined, draft, redlined},
     evidence::{Disclosure, evidence},
     filing::{Filing, deleted, file},
     history::{Version, comparison, position, version},
     live::Live,
+    markup::{MarkedUp, Markup, mark_up},
     own_work::own_work,
     protocol::{Reply, Request},
-    search::{Hit, Wanted, search},
     stints::{Reach, Stint, last_excluded, stints},
+    suggestions::{Context, Suggest, Suggestion, Suggestions, Within, suggest, suggestions},
     unread::{MarkRead, Unread, mark_read, unread, unread_changes},
     versions::{NamedVersion, Versioning, change, named},
 };

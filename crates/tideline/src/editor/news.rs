@@ -70,5 +70,5 @@ impl News {
 
 /// Whether some edit that an earlier version held counts in it or now, but not in both.
 pub(super) fn verdicts_differ(dossier: &Dossier, then: &View) -> bool {
-    then.edits_that_differ(&dossier.now()).into_iter().any(|piece| then.holds(piece.first()))
+    then.seqs_that_differ(&dossier.now()).iter().any(|(id, seqs)| seqs.start < then.seqs(*id).end)
 }

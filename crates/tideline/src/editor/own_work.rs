@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use tideline_core::Dossier;
+use tideline_core::{Dossier, Log, graph::Effect};
 
 use super::find_document;
 use crate::{Problem, Service, Viewed};
@@ -26,12 +26,19 @@ pub async fn own_work(
         let root = find_document(&view, &document)?.root;
         let striking = dossier.striking(root);
         let is_struck = |char| striking.as_ref().is_some_and(|it| it(char));
+        let mut is_own = vec![false; graph.char_count() as usize];
+        for &branch in graph.branches_of(me, Log::Edits) {
+            for piece in graph.pieces_on(branch, view.seqs(branch)) {
+                if let Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } = piece.effect() {
+                    is_own[chars.start as usize..chars.end as usize].fill(true);
+                }
+            }
+        }
         for char in view.all_chars(root).flatten() {
-            let (op, is_shown) = (graph.origin(char).0, view.shows(char));
-            let is_own = graph.author(op) == me;
+            let (is_own, is_shown) = (is_own[char as usize], view.shows(char));
             if is_shown || !is_own {
                 deleted.end();
-            } else if view.counts(op) && is_deleted_by_others(char) {
+            } else if view.counts(graph.origin(char).0) && is_deleted_by_others(char) {
                 deleted.add(graph.chars(char..char + 1), is_struck(char));
             }
             if is_shown && is_own {

@@ -113,6 +113,9 @@ pub(super) struct Session {
     /// The manifest of that work, and of any that was loaded too.
     manifest: tideline_node::Manifest,
     sent_marks: Option<Marks>,
+    /// Whether it has counted on edits that the disk then refused. The editor must connect again, and is
+    /// then told why.
+    pub is_void: bool,
 }
 
 impl Session {
@@ -142,6 +145,7 @@ impl Session {
             has_new_comments: true,
             has_new_text: false,
             sent_marks: None,
+            is_void: false,
             set_aside: desk.open.report().set_aside,
             manifest: desk.open.manifest().clone(),
         })
@@ -371,15 +375,32 @@ impl Session {
                 return Some(Reply::Refused { problem });
             }
         }
+        let edits = carried.into_iter().zip(typed_on);
+        if edits.len() == 1 || !desk.open.is_disk_willing() {
+            return Some(self.save_each(desk, edits));
+        }
+        // The editor has got ahead of the disk.
+        let answer = desk.together(|desk| self.save_each(desk, edits));
+        self.is_void = answer.is_err();
+        self.read_events();
+        self.news = News::after(desk.dossier());
+        answer.ok()
+    }
+
+    fn save_each(
+        &mut self,
+        desk: &mut Desk,
+        edits: impl Iterator<Item = ((Vec<Step>, Spans), u32)>,
+    ) -> Reply {
         let mut answer = Reply::Stale;
-        for (index, ((steps, formats), typed_on)) in carried.into_iter().zip(typed_on).enumerate() {
+        for (index, ((steps, formats), typed_on)) in edits.enumerate() {
             match self.save(desk, &steps, formats, typed_on) {
                 Ok(version) => answer = Reply::Saved { version, count: index + 1 },
-                Err(problem) if index == 0 => return Some(Reply::Refused { problem }),
+                Err(problem) if index == 0 => return Reply::Refused { problem },
                 Err(_) => break,
             }
         }
-        Some(answer)
+        answer
     }
 
     fn save_apart(

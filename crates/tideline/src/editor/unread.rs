@@ -17,6 +17,7 @@ use super::{
     comparison::Comparison,
     history::find_in_any,
     mentions::mentions,
+    suggestions::Suggestion,
     unread_events::{self, Events},
     unread_stages::stages,
 };
@@ -40,7 +41,7 @@ pub struct Unread {
 #[derive(Serialize, ToSchema)]
 pub struct UnreadDocument {
     id: String,
-    name: String,
+    pub(super) name: String,
     /// Whether this person has never marked it as read while it was listed, and has not worked on it.
     is_new: bool,
     /// Whether it is no longer listed.
@@ -52,13 +53,19 @@ pub struct UnreadDocument {
     /// What it was called, if that has changed.
     former_name: Option<String>,
     /// Those whose work in it has begun to count.
-    authors: Vec<Person>,
+    pub(super) authors: Vec<Person>,
     /// Those whose work in it has ceased to count.
-    excluded: Vec<Person>,
+    pub(super) excluded: Vec<Person>,
     /// The new or reworded comments and replies, with those that mention this person first.
     remarks: Vec<UnreadRemark>,
     /// How many more there are than can be listed.
     unlisted_remarks: usize,
+    /// The new or reworded suggestions that still wait, as many as of the remarks.
+    suggestions: Vec<Suggestion>,
+    /// How many more of those there are.
+    unlisted_suggestions: usize,
+    /// How many of this person's own suggestions colleagues have accepted, and how many rejected.
+    answers: [usize; 2],
 }
 
 #[derive(Serialize, ToSchema)]
@@ -88,6 +95,10 @@ struct Activity {
     deleters: BTreeSet<Key>,
     /// The new and the reworded remarks, each with the character at which its thread begins.
     remarks: BTreeSet<(Op, Char)>,
+    /// The new wordings of suggestions.
+    suggested: BTreeSet<Op>,
+    /// This person's suggestions that have been accepted, and those that have been rejected.
+    answered: [BTreeSet<Op>; 2],
 }
 
 /// What has changed since it was last marked as read.
@@ -158,7 +169,7 @@ pub async fn mark_read(
 
 /// The documents that are unread in a `version`, which `now` shows; and the ids of those that have come and
 /// gone, of which there is nothing to say.
-fn survey(
+pub(super) fn survey(
     dossier: &Dossier,
     me: Key,
     bookmarks: &Bookmarks,
@@ -207,23 +218,41 @@ fn activities(dossier: &Dossier, me: Key, then: &View, now: &View) -> BTreeMap<C
         });
     let threads = BTreeMap::from_iter(remarks);
     let mut activities = BTreeMap::<Char, Activity>::new();
-    for piece in then.edits_that_differ(now) {
-        let (op, author) = (piece.first(), graph.author(piece.first()));
+    let pieces = then.seqs_that_differ(now).into_iter().flat_map(|(id, seqs)| {
+        let counts = now.counts(graph.branch(id).op_at(seqs.start));
+        graph.pieces_on(id, seqs).map(move |piece| (piece, graph.branch(id).author, counts))
+    });
+    let (mut root_of, mut last_typing) = (dossier.roots(), None);
+    for (piece, author, counts) in pieces {
+        let op = piece.first();
         let remark = match piece.effect() {
             Effect::Edit(&Edit::Set { setting: Setting::Remark(reworded, _), .. }) => reworded,
             _ => op,
         };
-        let (thread, counts) = (threads.get(&remark).copied(), now.counts(op));
+        let thread = threads.get(&remark).copied();
         if counts && author == me && !then.holds(op) {
             continue;
         }
+        // Most typing is by the same person as the last, in the same document.
+        if let Effect::Typed { chars, .. } | Effect::Erased { chars, .. } = piece.effect() {
+            let typing = Some((root_of(chars.start), author, counts));
+            if std::mem::replace(&mut last_typing, typing) == typing {
+                continue;
+            }
+        }
         for char in chars_touched(graph, &piece).into_iter().chain(thread) {
-            let activity = activities.entry(dossier.root_of(char)).or_default();
+            let activity = activities.entry(root_of(char)).or_default();
             if counts { &mut activity.authors } else { &mut activity.excluded }.insert(author);
             if let Effect::Edit(Edit::Set { setting: Setting::DocumentDeleted(_, true), .. }) =
                 piece.effect()
             {
                 activity.deleters.extend(counts.then_some(author));
+            }
+            activity.suggested.extend(graph.suggested(op).filter(|_| counts).map(|_| op));
+            if let Some(it) =
+                graph.answer(op).filter(|it| counts && graph.author(it.suggestion) == me)
+            {
+                activity.answered[usize::from(!it.accepts)].insert(it.suggestion);
             }
             activity
                 .remarks
@@ -239,11 +268,11 @@ fn documents_worked_on(dossier: &Dossier, me: Key, view: &View) -> BTreeSet<Char
     let pieces = graph.branches_of(me, Log::Edits).iter().flat_map(|&branch| {
         view.counted(branch).flat_map(move |seqs| graph.pieces_on(branch, seqs))
     });
-    pieces.flat_map(|piece| chars_touched(graph, &piece)).map(|it| dossier.root_of(it)).collect()
+    pieces.flat_map(|piece| chars_touched(graph, &piece)).map(dossier.roots()).collect()
 }
 
 /// A character from each document whose text, formatting, name or listing a piece changes.
-fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
+pub(super) fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
     match piece.effect() {
         Effect::NewDocument { root, .. } => vec![root],
         Effect::Edit(&Edit::Set {
@@ -251,6 +280,10 @@ fn chars_touched(graph: &Graph, piece: &Piece) -> Vec<Char> {
             ..
         }) => vec![graph.chars_of(document).start],
         Effect::Edit(Edit::Format(format)) => vec![format.first],
+        Effect::Edit(Edit::Suggest(suggested)) => vec![suggested.first],
+        Effect::Edit(Edit::Answer(it)) => {
+            Vec::from_iter(graph.suggested(it.suggestion).map(|it| it.first))
+        }
         _ => piece.chars().map(|chars| chars.start).collect(),
     }
 }
@@ -287,7 +320,17 @@ fn describe(
         at: dossier.position_of(first),
         mentions_you: !is_for_others,
     };
+    let mut suggestions =
+        if activity.suggested.is_empty() { Vec::new() } else { dossier.suggestions() };
+    suggestions.retain(|it| activity.suggested.contains(&it.op));
     UnreadDocument {
+        unlisted_suggestions: suggestions.len().saturating_sub(LISTED_REMARKS),
+        suggestions: suggestions
+            .iter()
+            .take(LISTED_REMARKS)
+            .map(|it| Suggestion::of(now, it))
+            .collect(),
+        answers: activity.answered.map(|it| it.len()),
         id: graph.id(made).to_string(),
         name: name.into(),
         is_new: !was_known,

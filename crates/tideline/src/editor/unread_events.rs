@@ -8,7 +8,12 @@ use tideline_core::{
 use utoipa::ToSchema;
 
 use super::{bookmarks::Bookmarks, claimed_times::ClaimedTimes};
-use crate::{Person, excerpt, history::why, permissions, sharing::share_out};
+use crate::{
+    Person, excerpt,
+    history::why,
+    permissions,
+    sharing::{origin_of, share_out},
+};
 
 /// The names by which the two lists are marked as read, as a document is by its id.
 pub(super) const LISTS: [&str; 2] = ["exhibits", "others"];
@@ -20,16 +25,16 @@ pub struct Events {
     /// How many there are.
     pub total: usize,
     /// Two hundred of them at most, shared out among their authors, in order of arrival.
-    listed: Vec<Event>,
+    pub(super) listed: Vec<Event>,
 }
 
 #[derive(Serialize, ToSchema)]
 pub struct Event {
-    author: Person,
+    pub(super) author: Person,
     /// What they did, in words that follow their name.
     summary: String,
     /// Whether the news is that this no longer counts.
-    is_excluded: bool,
+    pub(super) is_excluded: bool,
     /// The id of the exhibit that it is about, if that can be opened.
     exhibit: Option<String>,
 }
@@ -51,7 +56,7 @@ pub(super) fn survey(
     let is_exhibit = |piece: &Piece| {
         setting(piece).is_some() && !ExhibitFact::stated_by(graph, piece.first()).is_empty()
     };
-    let changed = then.edits_that_differ(now).into_iter().filter(is_exhibit);
+    let changed = then.notable_edits_that_differ(now).into_iter().filter(is_exhibit);
     let exhibits = list(dossier, now, changed.map(|it| it.first()), |op| {
         of_exhibit(&then, now, op).unwrap_or_default()
     });
@@ -76,7 +81,8 @@ pub(super) fn survey(
         ) => true,
         _ => false,
     };
-    let settings = then.edits_that_differ(now).into_iter().filter(is_news).map(|it| it.first());
+    let settings =
+        then.notable_edits_that_differ(now).into_iter().filter(is_news).map(|it| it.first());
     let times = std::cell::LazyCell::new(|| ClaimedTimes::in_graph(graph));
     let others = list(dossier, now, acts.chain(settings).filter(|&op| op >= start), |op| {
         let act = graph.entry_of(op).map(|it| permissions::history::summary(now, &times, it));
@@ -106,7 +112,7 @@ fn list(
         Event { author, summary, is_excluded: now.is_excluded(op), exhibit }
     };
     let total = ops.len();
-    let listed = share_out(ops, LISTED, |&op| (graph.author(op), op));
+    let listed = share_out(ops, LISTED, |&op| origin_of(graph, op));
     Events { total, listed: listed.into_iter().map(event).collect() }
 }
 

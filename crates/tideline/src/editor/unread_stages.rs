@@ -47,8 +47,15 @@ pub(super) fn stages(
 /// The reader's edits that begin a stage: each is beside a colleague's from the stage before.
 fn crossings(dossier: &Dossier, reader: Key, root: Char, read: &Cut, until: &Cut) -> Vec<Op> {
     let [read, until] = [read, until].map(|it| dossier.at(it.clone()));
-    let mut pieces = read.edits_that_differ(&until);
-    pieces.retain(|it| !read.holds(it.first()));
+    let graph = dossier.graph();
+    let mut unread = read.seqs_that_differ(&until);
+    unread.iter_mut().for_each(|(id, seqs)| seqs.start = seqs.start.max(read.seqs(*id).end));
+    unread.retain(|it| !it.1.is_empty());
+    if unread.iter().all(|it| graph.branch(it.0).author != reader) {
+        return Vec::new();
+    }
+    let mut pieces =
+        Vec::from_iter(unread.into_iter().flat_map(|(id, it)| graph.pieces_on(id, it)));
     pieces.sort_unstable_by_key(Piece::first);
     let mut is_near = vec![false; dossier.length(root) as usize + NEAR_CHARS + 1];
     let mut found = Vec::new();

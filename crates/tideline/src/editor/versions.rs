@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
-    Attachment, Author, Char, Document, Dossier, Edit, Exhibit, Key, Naming, Op, Refusal, Revision,
-    Revival, Rewrite, Setting, Styling, View,
+    Attachment, Author, Char, Choice, Document, Dossier, Edit, Exhibit, Key, Naming, Op, OpId,
+    Refusal, Revision, Revival, Rewrite, Setting, Styling, View,
     appearance::is_same_name,
     graph::{Cut, Effect, Piece},
 };
@@ -21,6 +21,9 @@ use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
     taken_names::TakenNames, timeline::Timeline,
 };
+
+/// A restoring settles marks so many times over, since one choice may sign marks for the next.
+const SETTLING_ROUNDS: usize = 3;
 
 /// A version of the whole dossier, as the person who named it saw it.
 #[derive(Serialize, ToSchema)]
@@ -63,7 +66,15 @@ enum Plan {
     Name(Naming),
     Unname(Edit),
     /// With the edits that list it and its pictures again.
-    Restore(Rewrite, Revival, Vec<Edit>),
+    Restore(Rewrite, Revival, Vec<Edit>, Restored),
+}
+
+/// A document that reads as it did in a version, as of some operation.
+#[derive(Clone)]
+struct Restored {
+    root: Char,
+    version: Cut,
+    last: (Op, OpId),
 }
 
 /// The named versions, the latest first.
@@ -100,8 +111,9 @@ pub async fn change(
             return Err(Kind::Conflict.because("the dossier has just changed", "try again"));
         }
         let first = desk.dossier().graph().end();
+        let restored = plan.restored();
         desk.sign(|author| plan.sign(author))?;
-        Ok(desk.signed(first))
+        Ok((desk.signed(first), restored.map(|it| it.until(desk.dossier()))))
     };
     let (me, versions) = (service.peer.key(), request.versions());
     let seek = move |past: &Timeline| versions.iter().try_for_each(|it| past.find(it).map(drop));
@@ -113,15 +125,66 @@ pub async fn change(
         _ => Vec::new(),
     };
     let plan = move |dossier: &Dossier| request.plan(&Timeline::new(dossier, &order), me, &lost);
+    let (signed, mut restored) = service.plan_and_sign(dossier, plan, sign).await?;
+    for _ in 0..SETTLING_ROUNDS {
+        let Some(last) = restored else { break };
+        // The text is restored by now. If this fails, some marks stay.
+        restored = settle_marks(service, dossier, last).await.ok().flatten();
+    }
+    Ok(signed)
+}
+
+/// Settles marks that a restoring has overtaken, and says what to go on with if there were any.
+async fn settle_marks(
+    service: &Service,
+    dossier: &str,
+    restored: Restored,
+) -> Result<Option<Restored>, Problem> {
+    let plan = move |dossier: &Dossier| Ok((restored.choices(dossier), restored));
+    let sign = |desk: &mut Desk, (choices, restored): (Vec<Choice>, Restored)| {
+        if choices.is_empty() || !restored.is_latest(desk.dossier()) {
+            return Ok(None);
+        }
+        desk.sign(|author| choices.iter().try_for_each(|it| author.choose(it).map(drop)))?;
+        Ok(Some(restored.until(desk.dossier())))
+    };
     service.plan_and_sign(dossier, plan, sign).await
 }
 
+impl Restored {
+    fn until(self, dossier: &Dossier) -> Self {
+        Self { last: last_of(dossier), ..self }
+    }
+
+    /// Whether nothing has come since. Whoever restored had not seen that, and has settled nothing about it.
+    fn is_latest(&self, dossier: &Dossier) -> bool {
+        self.last == last_of(dossier)
+    }
+
+    fn choices(&self, dossier: &Dossier) -> Vec<Choice> {
+        match self.is_latest(dossier) {
+            true => dossier.plan_keeping_restored(self.root, &self.version),
+            false => Vec::new(),
+        }
+    }
+}
+
+/// The last operation to have arrived, with its id.
+fn last_of(dossier: &Dossier) -> (Op, OpId) {
+    let last = Op(dossier.graph().end().0 - 1);
+    (last, dossier.graph().id(last))
+}
+
 impl Plan {
+    fn restored(&self) -> Option<Restored> {
+        if let Self::Restore(.., restored) = self { Some(restored.clone()) } else { None }
+    }
+
     fn sign(self, author: &mut Author) -> Result<(), Refusal> {
         match self {
             Self::Name(naming) => author.name_version(&naming).map(drop),
             Self::Unname(edit) => author.edit(&edit).map(drop),
-            Self::Restore(rewrite, revival, listings) => {
+            Self::Restore(rewrite, revival, listings, _) => {
                 author.revise(&[Revision::Rewrite(rewrite)])?;
                 author.note_revival(&revival)?;
                 listings.iter().try_for_each(|edit| author.edit(edit).map(drop))
@@ -151,7 +214,8 @@ impl Versioning {
             }
             Self::Unname(typed) => plan_unnaming(&view, &typed),
             Self::Restore { document, version, seen } => {
-                let then = timeline.view(timeline.find(&version)?);
+                let version = timeline.find(&version)?;
+                let then = timeline.view(version.clone());
                 let Document { op, id, root, .. } = find_in_any(&[&then, &view], &document)?;
                 if let Some(seen) = seen {
                     let seen = timeline.view(timeline.find(&seen)?);
@@ -177,7 +241,8 @@ impl Versioning {
                     );
                 }
                 let revival = dossier.plan_revival(&then, &rewrite);
-                Ok(Plan::Restore(rewrite, revival, listings))
+                let restored = Restored { root, version, last: last_of(dossier) };
+                Ok(Plan::Restore(rewrite, revival, listings, restored))
             }
         }
     }
@@ -270,9 +335,17 @@ pub(crate) fn restore_now(
 ) {
     let request = Versioning::Restore { document, version: operations.to_string(), seen: None };
     let plan = request.plan(&Timeline::new(dossier, &Default::default()), signer.key(), &[]);
-    if let Ok(plan) = plan {
+    let Ok(plan) = plan else { return };
+    let (restored, mut author) = (plan.restored().unwrap(), dossier.author(signer, 0));
+    plan.sign(&mut author).unwrap();
+    author.seal().unwrap().commit();
+    for _ in 0..SETTLING_ROUNDS {
+        let choices = restored.clone().until(dossier).choices(dossier);
+        if choices.is_empty() {
+            break;
+        }
         let mut author = dossier.author(signer, 0);
-        plan.sign(&mut author).unwrap();
+        choices.iter().for_each(|it| _ = author.choose(it).unwrap());
         author.seal().unwrap().commit();
     }
 }

@@ -1,61 +1,47 @@
 //! The changes that make a document read as it did.
 //!
-//! Its letters alone cannot say which of two passages has moved past the other. A line that nobody has touched
-//! since must keep its characters, and with them its comments and its authors.
+//! Its letters alone cannot say which of two passages has moved past the other, nor whose line some stray letters are
+//! in. So each character that both versions show stays, and with it its comments and its author.
 
 use tideline_core::{Change, Char, View};
 
-use super::chars_of;
-use crate::content::diff::changes_between;
+use crate::content::diff::{changes_between, size};
 
 /// What turns the document with this root, as it reads `now`, into what it was `then`.
 pub(super) fn changes([now, then]: [&View; 2], root: Char) -> Vec<Change> {
-    let changes = changes_between(&now.text(root), &then.text(root));
-    let texts = [now, then].map(|it| chars_of(it, root));
-    let untouched = untouched_lines([now, then], root, &texts);
-    let cuts_one = |change: &Change| {
-        let (start, end) = (change.at as usize, (change.at + change.delete) as usize);
-        let next = untouched.get(untouched.partition_point(|(at, length)| at[0] + length <= start));
-        next.is_some_and(|(at, _)| at[0] < end)
-    };
-    if !changes.iter().any(cuts_one) {
-        return changes;
-    }
-    let (mut changes, mut done) = (Vec::new(), [0, 0]);
-    for (starts, length) in untouched.into_iter().chain([(texts.each_ref().map(Vec::len), 0)]) {
-        let [old, new] = [0, 1].map(|it| String::from_iter(&texts[it][done[it]..starts[it]]));
-        if old != new {
-            let within = changes_between(&old, &new).into_iter();
-            changes.extend(within.map(|it| Change { at: it.at + done[0] as u32, ..it }));
+    let [mut old, mut new] = [now, then].map(|it| it.shown_chars(root).flatten().peekable());
+    let letter = |char: Char| now.graph().chars(char..char + 1);
+    let (mut changes, mut at) = (Vec::new(), 0);
+    loop {
+        let deleted = std::iter::from_fn(|| old.next_if(|&it| !then.shows(it)));
+        let deleted = String::from_iter(deleted.flat_map(letter));
+        let typed = std::iter::from_fn(|| new.next_if(|&it| !now.shows(it)));
+        let typed = String::from_iter(typed.flat_map(letter));
+        let is_same = deleted.is_empty() && typed.is_empty();
+        let within = if is_same { Vec::new() } else { replacing(&deleted, &typed) };
+        changes.extend(within.into_iter().map(|it| Change { at: at + it.at, ..it }));
+        at += deleted.chars().count() as u32 + 1;
+        // Characters never change their order, so these are the same one.
+        if old.next().zip(new.next()).is_none() {
+            return changes;
         }
-        done = starts.map(|it| it + length);
     }
-    changes
 }
 
-/// Where each line that has the very same characters in two versions starts in each, and its length.
-fn untouched_lines(
-    views: [&View; 2],
-    root: Char,
-    texts: &[Vec<char>; 2],
-) -> Vec<([usize; 2], usize)> {
-    let [now, then] = views.map(|it| Vec::from_iter(it.shown_chars(root).flatten()));
-    let (mut lines, mut start, mut searched) = (Vec::new(), 0, 0);
-    for line in texts[0].split(|&it| it == '\n') {
-        let chars = &now[start..start + line.len()];
-        // Characters never change their order.
-        if let Some(first) = chars.first().filter(|&&it| views[1].shows(it)) {
-            searched += then[searched..].iter().take_while(|&it| it != first).count();
-            let is_break =
-                |at: Option<usize>| at.and_then(|it| texts[1].get(it)).is_none_or(|&it| it == '\n');
-            if then[searched..].starts_with(chars)
-                && is_break(searched.checked_sub(1))
-                && is_break(Some(searched + line.len()))
-            {
-                lines.push(([start, searched], line.len()));
-            }
-        }
-        start += line.len() + 1;
-    }
-    lines
+/// What puts one text in the place of another. Lines that have been moved and put back are left alone, and if the rest is
+/// much the same text, which has been typed again since, only what differs is changed.
+fn replacing(old: &str, new: &str) -> Vec<Change> {
+    let length = |text: &str| text.chars().count() as u32;
+    let [olds, news] = [old, new].map(|it| Vec::from_iter(it.split_inclusive('\n')));
+    let is_same = |it: &(&&str, &&str)| it.0 == it.1;
+    let first = olds.iter().zip(&news).take_while(is_same).count();
+    let last =
+        olds[first..].iter().rev().zip(news[first..].iter().rev()).take_while(is_same).count();
+    let at = length(&olds[..first].concat());
+    let [old, new] = [olds, news].map(|it| it[first..it.len() - last].concat());
+    let whole = Change { at: 0, delete: length(&old), insert: new.clone() };
+    let fewer = (!old.is_empty() && !new.is_empty()).then(|| changes_between(&old, &new));
+    let fewer = fewer.filter(|it| 3 * size(it) < size(std::slice::from_ref(&whole)));
+    let changes = fewer.unwrap_or_else(|| Vec::from_iter((old != new).then_some(whole)));
+    changes.into_iter().map(|it| Change { at: at + it.at, ..it }).collect()
 }

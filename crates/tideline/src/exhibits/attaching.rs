@@ -52,18 +52,23 @@ pub async fn attach(
     if signed.is_err() {
         _ = service.peer.destroy_attachment(id, &attachment).await;
     } else {
-        let records = service.peer.home().dossier_records(&id.0);
-        // The exhibit is saved and listed, so a disk that has filled since must not make this fail.
-        _ = service.aside(move || spare_keys::keep(&records, attachment, name)).await;
+        service.note_attached(id, vec![(attachment, name)]).await;
     }
     Ok(Attached { signed: signed?, exhibit: attachment.id().to_string() })
 }
 
 impl Service {
+    /// Follows up some files that are saved and listed. A disk that has filled since must not make that fail.
+    pub(super) async fn note_attached(&self, dossier: OpId, files: Vec<(Attachment, String)>) {
+        let records = self.peer.home().dossier_records(&dossier.0);
+        _ = self.aside(move || spare_keys::keep(&records, files)).await;
+        _ = self.peer.leave_exhibits_soon(dossier).await;
+    }
+
     /// Fails if a file would be refused once it had been read.
     async fn check_attaching(&self, dossier: &str, name: String) -> Result<OpId, Problem> {
         let copy = |desk: &mut Desk| desk.require(Role::Editor).map(|()| desk.dossier().clone());
-        let copy = self.with(dossier, copy).await?;
+        let copy = self.with_complete(dossier, copy).await?;
         self.aside(move || require_free(&copy, &name).map(|()| copy.id())).await?
     }
 

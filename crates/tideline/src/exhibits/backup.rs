@@ -42,7 +42,15 @@ pub async fn write_bundled_exhibits(
     dossier: &str,
 ) -> Result<impl Stream<Item = Result<Vec<u8>, Error>> + use<>, Problem> {
     let (id, named) = service.named_files(dossier).await?;
-    let peer = service.peer.clone();
+    Ok(encoded_segments(service.peer.clone(), id, named))
+}
+
+/// Every sound segment that is here of some files of the dossier `id`.
+pub(crate) fn encoded_segments<Files: IntoIterator<Item = (BlobId, Attachment)>>(
+    peer: Peer,
+    id: OpId,
+    named: Files,
+) -> impl Stream<Item = Result<Vec<u8>, Error>> + use<Files> {
     let open = move |(blob, attachment): (BlobId, Attachment)| {
         let peer = peer.clone();
         async move {
@@ -61,7 +69,7 @@ pub async fn write_bundled_exhibits(
         }
     };
     let segments = stream::iter(named).map(Ok).try_filter_map(open).try_flatten();
-    Ok(segments.map_ok(Segment::encode))
+    segments.map_ok(Segment::encode)
 }
 
 /// Takes in the exhibits of a bundle whose history has been read.
@@ -217,7 +225,7 @@ fn damaged(how: impl std::fmt::Display) -> Problem {
 
 impl Service {
     /// The id of a dossier, and every file that an edit of it names, stranded or not.
-    async fn named_files(
+    pub(crate) async fn named_files(
         &self,
         dossier: &str,
     ) -> Result<(OpId, BTreeMap<BlobId, Attachment>), Problem> {

@@ -45,12 +45,15 @@ pub async fn change_exhibit(
         ExhibitChange::Delete(exhibit) => (exhibit, None, Some(true)),
         ExhibitChange::Undelete(exhibit) => (exhibit, None, Some(false)),
         ExhibitChange::Free(exhibit) => {
-            return service.free(dossier, exhibit).await.map(|()| None);
+            service.free(dossier, exhibit).await?;
+            return service.forget_absent_exhibits().await.map(|()| None);
         }
         ExhibitChange::Destroy(exhibit) => {
             let (id, exhibit) = service.find_exhibit(dossier, exhibit, Meant::Unknown).await?;
             service.peer.destroy_attachment(id, &exhibit.attachment).await?;
-            return Ok(None);
+            // A full disk must not make this fail. The file then goes from the hubs at the next sync.
+            _ = service.peer.withdraw_attachment(id, &exhibit.attachment).await;
+            return service.forget_absent_exhibits().await.map(|()| None);
         }
         ExhibitChange::KeepAll(keeps) => {
             service.peer.set_keeps_exhibits(service.find(dossier).await?, keeps).await?;
@@ -70,7 +73,11 @@ pub async fn change_exhibit(
         };
         Ok(view.plan_exhibit(old.attachment, &name, is_deleted.unwrap_or(old.is_deleted)))
     };
-    Ok(Some(service.plan_and_sign(dossier, plan, sign_edits).await?))
+    let signed = service.plan_and_sign(dossier, plan, sign_edits).await?;
+    if is_deleted.is_some() {
+        _ = service.peer.leave_exhibits_soon(service.find(dossier).await?).await;
+    }
+    Ok(Some(signed))
 }
 
 impl Service {

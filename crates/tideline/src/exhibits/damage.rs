@@ -17,7 +17,7 @@ pub(super) fn unmended(names: &[String]) -> Problem {
 
 /// The alert about the exhibits that are known to be damaged here. It reads none of them.
 pub(crate) fn alert(dossier: &Dossier, peer: &Peer, me: Key) -> Option<Alert> {
-    let all = peer.home().blobs(&dossier.id().0).has_damage().then(|| wanted(dossier, peer))?;
+    let all = peer.stock(dossier.id()).has_damage.then(|| wanted(dossier, peer))?;
     let names = names_of_damaged(all, dossier, peer);
     (!names.is_empty()).then(|| {
         Alert::new(
@@ -41,9 +41,13 @@ fn waiting(dossier: &Dossier, peer: &Peer) -> Vec<Exhibit> {
 }
 
 fn names_of_damaged(exhibits: Vec<Exhibit>, dossier: &Dossier, peer: &Peer) -> Vec<String> {
+    damaged_among(exhibits, dossier, peer).into_iter().map(|it| it.name).collect()
+}
+
+fn damaged_among(exhibits: Vec<Exhibit>, dossier: &Dossier, peer: &Peer) -> Vec<Exhibit> {
     let blobs = peer.home().blobs(&dossier.id().0);
     let is_damaged = |it: &Exhibit| blobs.condition(blob_id(&it.attachment)) == Condition::Damaged;
-    exhibits.into_iter().filter(is_damaged).map(|it| it.name).collect()
+    exhibits.into_iter().filter(is_damaged).collect()
 }
 
 fn describe(names: &[String]) -> String {
@@ -67,13 +71,27 @@ pub(super) async fn read_through(
 }
 
 impl Service {
+    async fn has_damaged_files(&self, dossier: OpId) -> Result<bool, Problem> {
+        let peer = self.peer.clone();
+        self.aside(move || peer.stock(dossier).has_damage).await
+    }
+
     /// The names of the excluded exhibits that wait to be restored, and are known to be damaged here.
     pub(super) async fn damaged_excluded(&self, dossier: OpId) -> Result<Vec<String>, Problem> {
-        if !self.peer.home().blobs(&dossier.0).has_damage() {
+        if !self.has_damaged_files(dossier).await? {
             return Ok(Vec::new());
         }
         let (copy, peer) = (self.whole_copy(&dossier.to_string()).await?, self.peer.clone());
         self.aside(move || names_of_damaged(waiting(&copy, &peer), &copy, &peer)).await
+    }
+
+    /// The exhibits that must be kept sound, and are known to be damaged here.
+    pub(crate) async fn damaged_exhibits(&self, dossier: OpId) -> Result<Vec<Exhibit>, Problem> {
+        if !self.has_damaged_files(dossier).await? {
+            return Ok(Vec::new());
+        }
+        let (copy, peer) = (self.whole_copy(&dossier.to_string()).await?, self.peer.clone());
+        self.aside(move || damaged_among(wanted(&copy, &peer), &copy, &peer)).await
     }
 
     /// Reads every exhibit of `copy` that is here, and fails if any is damaged.

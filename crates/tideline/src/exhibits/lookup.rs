@@ -1,6 +1,6 @@
 //! Finding an exhibit by what a person typed.
 
-use tideline_core::{Dossier, Exhibit, OpId, appearance::is_same_name};
+use tideline_core::{Dossier, Exhibit, OpId};
 
 use super::excluded;
 use crate::{Kind, Problem, Service, lookup};
@@ -12,7 +12,7 @@ const HANDLES_LISTED: usize = 10;
 
 /// Which exhibit is meant by a name that several have.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Meant {
+pub(crate) enum Meant {
     Listed,
     Deleted,
     /// None can be presumed, since a wrong guess could not be undone.
@@ -25,8 +25,7 @@ pub(super) fn find(dossier: &Dossier, typed: &str, meant: Meant) -> Result<Exhib
     if let Some(exhibit) = typed.parse().ok().and_then(|id| view.exhibit(id)) {
         return Ok(exhibit);
     }
-    let mut named = view.exhibits();
-    named.retain(|it| is_same_name(&it.name, typed));
+    let mut named = view.exhibits_called(typed);
     if named.iter().any(|it| it.name == typed) {
         named.retain(|it| it.name == typed);
     }
@@ -71,7 +70,7 @@ fn find_excluded(dossier: &Dossier, typed: &str) -> Option<Exhibit> {
 /// Fails unless an exhibit can be given this name.
 pub(super) fn require_free(dossier: &Dossier, name: &str) -> Result<(), Problem> {
     lookup::new_name(name)?;
-    if dossier.now().exhibits().iter().any(|it| is_same_name(&it.name, name) && !it.is_deleted) {
+    if dossier.now().exhibits_called(name).iter().any(|it| !it.is_deleted) {
         let cause = format!("there is already an exhibit called {name:?}");
         return Err(Kind::Conflict.because(cause, "choose another name"));
     }
@@ -80,7 +79,7 @@ pub(super) fn require_free(dossier: &Dossier, name: &str) -> Result<(), Problem>
 
 impl Service {
     /// The id of a dossier, and one of its exhibits, which may be excluded.
-    pub(super) async fn find_exhibit(
+    pub(crate) async fn find_exhibit(
         &self,
         dossier: &str,
         typed: String,

@@ -18,11 +18,15 @@ struct SpareKey {
     name: String,
 }
 
-/// Keeps the key and the name of a file in the records of its dossier.
-pub(super) fn keep(records: &Records, file: Attachment, name: String) -> Result<(), Problem> {
-    let spare = SpareKey { hash: file.hash.0, key: file.key, size_bytes: file.size_bytes, name };
-    let bytes = serde_json::to_vec(&spare).map_err(Problem::unexpected)?;
-    Ok(records.put(record::ATTACHED.of(&suffix(file)), &bytes)?)
+/// Keeps the keys and the names of some files in one record of their dossier.
+pub(super) fn keep(records: &Records, files: Vec<(Attachment, String)>) -> Result<(), Problem> {
+    let (Some(&(first, _)), mut bytes) = (files.first(), Vec::new()) else { return Ok(()) };
+    for (file, name) in files {
+        let spare =
+            SpareKey { hash: file.hash.0, key: file.key, size_bytes: file.size_bytes, name };
+        serde_json::to_writer(&mut bytes, &spare).map_err(Problem::unexpected)?;
+    }
+    Ok(records.put(record::ATTACHED.of(&first.id().to_string()), &bytes)?)
 }
 
 /// The files that were attached here and are still here, though no edit names them, with their names.
@@ -32,17 +36,19 @@ pub(crate) fn unlisted(
     dossier: &Dossier,
 ) -> Result<Vec<(Attachment, String)>, Problem> {
     let (records, blobs) = (home.dossier_records(&dossier.id().0), home.blobs(&dossier.id().0));
-    let listed = BTreeSet::from_iter(dossier.attachments().map(suffix));
-    let read = |suffix: String| {
-        let bytes = records.get(record::ATTACHED.of(&suffix)).ok()??;
-        let SpareKey { hash, key, size_bytes, name } = serde_json::from_slice(&bytes).ok()?;
-        let file = Attachment { hash: Digest(hash), key, size_bytes };
-        (blobs.condition(blob_id(&file)) != Condition::Absent).then_some((file, name))
-    };
-    let all = BTreeSet::from_iter(records.suffixes(record::ATTACHED)?).into_iter();
-    Ok(all.filter(|it| !listed.contains(it)).filter_map(read).collect())
-}
-
-fn suffix(file: Attachment) -> String {
-    file.id().to_string()
+    let listed = BTreeSet::from_iter(dossier.attachments().map(|it| it.id()));
+    let mut found = Vec::new();
+    for suffix in BTreeSet::from_iter(records.suffixes(record::ATTACHED)?) {
+        let bytes = records.get(record::ATTACHED.of(&suffix)).ok().flatten().unwrap_or_default();
+        for spare in serde_json::Deserializer::from_slice(&bytes).into_iter().map_while(Result::ok)
+        {
+            let SpareKey { hash, key, size_bytes, name } = spare;
+            let file = Attachment { hash: Digest(hash), key, size_bytes };
+            if !listed.contains(&file.id()) && blobs.condition(blob_id(&file)) != Condition::Absent
+            {
+                found.push((file, name));
+            }
+        }
+    }
+    Ok(found)
 }

@@ -78,13 +78,16 @@ pub async fn tips(
     detail: Detail,
 ) -> Result<Viewed<Tips>, Problem> {
     let list = move |dossier: &Dossier| {
-        let (view, graph) = (dossier.now(), dossier.graph());
-        let names =
-            graph.whole().tips(graph).into_iter().map(|tip| service::spell(&graph.name(tip)));
-        let digest = detail.wants_digest().then(|| view.digest().to_string());
-        Ok(Tips { names: names.collect(), digest })
+        let digest = detail.wants_digest().then(|| dossier.now().digest().to_string());
+        Ok(Tips { names: tips_of(dossier), digest })
     };
     service.view(dossier, list).await
+}
+
+/// The name of the last operation on each branch of each author.
+pub(crate) fn tips_of(dossier: &Dossier) -> Vec<String> {
+    let graph = dossier.graph();
+    graph.whole().tips(graph).into_iter().map(|tip| service::spell(&graph.name(tip))).collect()
 }
 
 /// A bundle of the whole history.
@@ -117,7 +120,10 @@ pub async fn missing(service: &Service, dossier: &str, names: Names) -> Result<V
     let (copy, want) = service.shareable(dossier, copy).await?;
     let pack = move || {
         let graph = copy.graph();
-        let have = graph.history(names.iter().filter_map(|it| graph.locate(it)));
+        let (held, mut have) =
+            (Vec::from_iter(names.iter().filter_map(|it| graph.locate(it))), Cut::default());
+        graph.add_history_without_walking(&mut have, &held);
+        graph.add_history(&mut have, held);
         let extent = if want.covers(&graph.whole()) { Extent::Part } else { Extent::Damaged };
         bundle::between(&copy, have, &want, extent, Vec::new())
     };

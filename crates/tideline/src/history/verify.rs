@@ -160,6 +160,8 @@ fn compare(file: &Dossier, ours: &Dossier) -> Omissions {
     let (view, permissions) = (ours.now(), ours.permissions());
     let (ledger, id) = (permissions.ledger, |entry| permissions.ledger.id(entry));
     let lacked = ledger.entries().filter(|&entry| file.graph().ledger().find(id(entry)).is_none());
+    let redone = tideline_node::redone_notices(ours);
+    let lacked = lacked.filter(|&entry| !redone.contains(&id(entry)));
     let (mut revocations, others): (Vec<_>, Vec<_>) =
         lacked.partition(|&entry| ledger.is_revocation(entry));
     revocations.sort_by_key(|&entry| !permissions.roster.stands(entry));

@@ -132,6 +132,13 @@ pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {
             format!("commented {}", excerpt(text.chars()))
         }
+        Effect::Edit(Edit::Suggest(it)) => format!("suggested {}", proposal(dossier, it)),
+        Effect::Edit(Edit::Answer(it)) => {
+            let what = graph.suggested(it.suggestion).map(|it| proposal(dossier, it));
+            let verb = if it.accepts { "accepted" } else { "rejected" };
+            format!("{verb} the suggestion of {}", what.unwrap_or_default())
+        }
+        Effect::Edit(Edit::Rely(_)) => "noted that they were editing an accepted suggestion".into(),
         Effect::Edit(Edit::Seen { .. }) => "noted which colleagues' edits they had seen".into(),
         Effect::Edit(Edit::Restored(run)) => format!("restored {}", quote(run.copy.clone())),
         Effect::Edit(Edit::Moved(moved)) if moved.is_untraced() => {
@@ -154,6 +161,17 @@ pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Edit(Edit::Insert { .. } | Edit::NewDocument { .. }) => "edited".into(),
         Effect::Permission { entry, .. } => action_summary(&view, &view.ledger().get(entry).action),
     }
+}
+
+fn proposal(dossier: &Dossier, it: &tideline_core::Suggested) -> String {
+    let (old, new) = (excerpt(it.was.chars()), excerpt(it.text.chars()));
+    let change = match (it.was.is_empty(), it.text.is_empty()) {
+        (true, _) => format!("adding {new}"),
+        (_, true) => format!("deleting {old}"),
+        _ if it.was == it.text => format!("formatting {old}"),
+        _ => format!("{new} in place of {old}"),
+    };
+    format!("{change} in {}", document_of(dossier, it.first))
 }
 
 /// The summary of inserting `text`, of which `first` is the first character.
@@ -180,6 +198,7 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
     match setting {
         Setting::Title(name) => format!("named the dossier {}", excerpt(name.chars())),
         Setting::PersonName(who, name) => format!("named {who:.8} {}", excerpt(name.chars())),
+        Setting::KeyCard(card) => format!("recorded the card of {:.8}", card.keys()[0]),
         Setting::MovedTo(Some(id)) => format!("moved the work to the dossier {id:.12}"),
         Setting::MovedFrom(id) => format!("moved the work here from the dossier {id:.12}"),
         Setting::Transcribed(record) => {
@@ -219,6 +238,9 @@ fn setting_summary(view: &View, setting: &Setting) -> String {
         }
         Setting::Version(name, false) => format!("unnamed the version {}", excerpt(name.chars())),
         Setting::Remark(_, text) => format!("reworded a comment to {}", excerpt(text.chars())),
+        Setting::ClaimedAuthor(_, name) => {
+            format!("noted that a file gives a comment's author as {}", excerpt(name.chars()))
+        }
         Setting::Resolved(_, true) => "resolved a comment".into(),
         Setting::Resolved(_, false) => "reopened a comment".into(),
     }

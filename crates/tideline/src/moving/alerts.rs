@@ -126,7 +126,11 @@ fn of_own_pointers(dossier: &Dossier) -> Vec<Alert> {
         );
         Some(alert(Concern::DoubtfulMove, mover, message, hint))
     };
-    view.pointers().into_iter().rev().filter_map(describe).take(POINTERS_LISTED).collect()
+    let mut pointers = view.pointers();
+    pointers.sort_by_cached_key(|it| {
+        (view.graph().position(it.op).1, view.graph().author(it.op), it.to)
+    });
+    pointers.into_iter().rev().filter_map(describe).take(POINTERS_LISTED).collect()
 }
 
 /// Whether the old dossier still points at this one, and what differs between the two.

@@ -9,7 +9,7 @@ use tideline_core::{
 };
 
 use super::Move;
-use crate::{Kind, Person, Problem, lookup};
+use crate::{Kind, Person, Problem, lookup, permissions::admission::one_vote_each};
 
 /// The people of a new dossier.
 pub(super) struct Company {
@@ -46,8 +46,15 @@ impl Company {
         let find = |typed: &[String]| {
             typed.iter().map(|it| lookup::person(view, it)).collect::<Result<Vec<_>, _>>()
         };
-        let (access, unwanted) = (view.permissions().roster, find(&request.without)?);
-        let only = find(&request.only)?;
+        let all_keys = |typed: &[String]| {
+            typed
+                .iter()
+                .map(|it| lookup::keys(view, it))
+                .collect::<Result<Vec<_>, _>>()
+                .map(|it| it.concat())
+        };
+        let (access, unwanted) = (view.permissions().roster, all_keys(&request.without)?);
+        let only = all_keys(&request.only)?;
         let is_wanted = |key| !unwanted.contains(&key) && (only.is_empty() || only.contains(&key));
         let (mut left_out, mut coming) = (Vec::new(), vec![(me, Role::Admin)]);
         for (key, role) in roster.members().filter(|&(key, _)| key != me) {
@@ -72,6 +79,11 @@ impl Company {
         }
         let wanted = if chosen.is_empty() { roster.trustees() } else { &chosen };
         let mut trustees = Vec::from_iter(admins.into_iter().filter(|key| wanted.contains(key)));
+        let has_twin =
+            |&one: &Key| chosen.iter().any(|&it| it != one && view.are_one_person(one, it));
+        if chosen.iter().any(has_twin) {
+            return Err(one_vote_each());
+        }
         if trustees.is_empty() {
             trustees.push(me);
         }
@@ -162,6 +174,14 @@ impl Company {
             if let Some(name) = name {
                 let setting = Setting::PersonName(*key, name.clone());
                 author.edit(&Edit::Set { setting, replaces: None })?;
+            }
+        }
+        let (view, mut cards) = (old.now(), Vec::new());
+        for card in self.members.iter().filter_map(|it| view.card_of(it.key)) {
+            if !cards.contains(&card) {
+                cards.push(card);
+                author
+                    .edit(&Edit::Set { setting: Setting::KeyCard(card.clone()), replaces: None })?;
             }
         }
         Ok(())

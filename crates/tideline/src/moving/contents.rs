@@ -1,4 +1,4 @@
-//! What is copied to a new dossier: its name, hubs and exhibits, and the documents and comments as they read now.
+//! What is copied to a new dossier: its name, hubs and exhibits, and the documents, comments and suggestions as they read now.
 //!
 //! A signature is good for one dossier only, so all of it becomes the work of whoever moves it. Each
 //! remark therefore begins with the name of the person who made it, and each sentence that nobody
@@ -11,12 +11,12 @@ use std::{
 
 use tideline_core::{
     Anchor, Author, Char, Digest, Dossier, Edit, Exhibit, Op, Refusal, Remark, Setting, Spans,
-    Thread, View, limits,
+    Suggested, Thread, View, limits,
 };
 
 use crate::{
-    Person, content::misplaced::Layout, content::repeats::Repeat,
-    content::rival_formats::FormatDispute, content::surveys::Place,
+    Person, content::misplaced::Layout, content::opposite_answers::AnswerDispute,
+    content::repeats::Repeat, content::rival_formats::FormatDispute, content::surveys::Place,
 };
 
 /// What follows the name of a document that is copied for the second time.
@@ -33,6 +33,8 @@ struct Document {
     text: String,
     spans: Spans,
     comments: Vec<Comment>,
+    /// Each suggestion that waits, after its positions and whether it is outdated.
+    suggestions: Vec<(Range<u32>, bool, Suggested)>,
     /// The position of each collision.
     collisions: Vec<u32>,
 }
@@ -51,13 +53,35 @@ impl Contents {
         let copy = |it: tideline_core::Document| {
             let (text, spans) = (view.text(it.root), view.spans(it.root));
             let name = fitting(it.name, view.document_name(it.root));
-            (it.op, Document { text, spans, name, comments: Vec::new(), collisions: Vec::new() })
+            (
+                it.op,
+                Document {
+                    text,
+                    spans,
+                    name,
+                    comments: Vec::new(),
+                    suggestions: Vec::new(),
+                    collisions: Vec::new(),
+                },
+            )
         };
         let mut documents = BTreeMap::from_iter(view.documents().into_iter().map(copy));
         for thread in view.threads() {
             if let Some(document) = documents.get_mut(&thread.document) {
                 document.comments.push(Comment::of(dossier, &view, &thread));
             }
+        }
+        for it in dossier.suggestions() {
+            let Some(document) = documents.get_mut(&view.graph().origin(it.root).0) else {
+                continue;
+            };
+            let mut suggested = it.suggested.clone();
+            if suggested.claimed_author.is_empty() {
+                suggested.claimed_author = name_of(&view, view.graph().author(it.op));
+            }
+            // On no text at all, an outdated one stays outdated.
+            let end = if it.is_outdated { it.positions.start } else { it.positions.end };
+            document.suggestions.push((it.positions.start..end, it.is_outdated, suggested));
         }
         let sentences = collisions.iter().map(|it| (it.document.op, dossier.position_of(it.first)));
         // The new dossier cannot tie what moved lines left behind to them, so it is marked where it stands.
@@ -71,9 +95,10 @@ impl Contents {
         let misplaced =
             Layout::all(dossier, None).flat_map(|it| Vec::from_iter(it.faults_of_history()));
         let formats = FormatDispute::all(dossier, None).into_iter().map(|it| it.place());
+        let answers = AnswerDispute::all(dossier, None).into_iter().map(|it| it.place());
         let repeats = Repeat::all(dossier, None, &[]).into_iter().filter_map(|it| it.place());
         for (document, at) in
-            sentences.chain(remains).chain(misplaced).chain(formats).chain(repeats)
+            sentences.chain(remains).chain(misplaced).chain(formats).chain(repeats).chain(answers)
         {
             if let Some(document) = documents.get_mut(&document) {
                 document.collisions.push(at);
@@ -135,6 +160,7 @@ impl Contents {
                 (Vec::from_iter(it.remarks.iter().map(|it| it.0.clone())), it.is_resolved)
             }));
             said.retain(|(remarks, _)| !remarks.is_empty());
+            said.extend(document.suggestions.iter().map(|it| as_discussed(&it.2)));
             said.sort();
             let copies = here.get(&(document.name.clone(), document.text.clone(), said));
             !was_copied && !copies.is_some_and(|it| it.contains(&document.spans))
@@ -174,6 +200,14 @@ impl Document {
             let sides = vec![author.graph().origin(at).0];
             author.edit(&Edit::Mark { at, sides })?;
         }
+        for (Range { start, end }, is_outdated, suggested) in self.suggestions.iter().cloned() {
+            let (first, last) = match (is_outdated, start < end) {
+                (true, _) => hidden_char(author, root, &text, start).map(|char| (char, char))?,
+                (false, true) => (text.start + start, text.start + end - 1),
+                (false, false) => (root + start, (text.start + start).min(text.end - 1)),
+            };
+            author.suggest(Suggested { first, last, replaces: None, ..suggested })?;
+        }
         self.comments.iter().try_for_each(|comment| comment.write(author, root, &text))
     }
 }
@@ -182,8 +216,11 @@ impl Comment {
     fn of(dossier: &Dossier, view: &View, thread: &Thread) -> Self {
         let end = dossier.position_of(thread.last) + u32::from(view.shows(thread.last));
         let attributed = |remark: &Remark| {
-            let Person { key, name, .. } = Person::of(view, remark.author);
-            format!("{} wrote: {}", name.unwrap_or_else(|| format!("{key:.8}")), remark.text)
+            let name = name_of(view, remark.author);
+            match remark.claimed_author {
+                Some(claimed) => format!("{name} brought this in as {claimed}'s: {}", remark.text),
+                None => format!("{name} wrote: {}", remark.text),
+            }
         };
         let dated = |remark: &Remark| {
             let claimed_at_s = view.graph().time_of_remark(remark.op);
@@ -216,6 +253,16 @@ impl Comment {
     }
 }
 
+fn name_of(view: &View, who: tideline_core::Key) -> String {
+    let Person { key, name, .. } = Person::of(view, who);
+    name.unwrap_or_else(|| format!("{key:.8}"))
+}
+
+/// A suggestion, as one more entry of a [`Discussion`].
+fn as_discussed(suggested: &Suggested) -> (Vec<String>, bool) {
+    (vec![suggested.was.clone(), suggested.text.clone()], false)
+}
+
 /// The remarks of each comment on a document and whether it is resolved, in an order that any copy shares.
 type Discussion = Vec<(Vec<String>, bool)>;
 
@@ -225,6 +272,9 @@ fn discussions(view: &View) -> BTreeMap<Op, Discussion> {
     for Thread { document, remarks, resolved, .. } in view.threads() {
         let remarks = remarks.iter().map(|it| it.text.into()).collect();
         all.entry(document).or_default().push((remarks, resolved));
+    }
+    for (root, suggested) in view.waiting_suggestions() {
+        all.entry(view.graph().origin(root).0).or_default().push(as_discussed(suggested));
     }
     all.values_mut().for_each(|discussion| discussion.sort());
     all

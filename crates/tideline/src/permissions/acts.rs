@@ -1,5 +1,7 @@
 //! Previewing and signing what a person intends.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tideline_core::{
     Dossier, Inheritance, Key, Signer,
@@ -9,9 +11,11 @@ use tideline_node::Barred;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
+    admission::{Admission, Door, Entrant},
     consequences::{Change, Consequences},
     droppable::Droppable,
-    finality, forgotten_votes,
+    finality,
+    forgotten_votes::{self, Round},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     outline::Outline,
     own_bars,
@@ -21,7 +25,10 @@ use super::{
     showing,
     unordered::UnorderedAct,
 };
-use crate::{Kind, Problem, Removal, Service, Signed, moving::new_keys::NewKeys, service::Desk};
+use crate::{
+    Kind, Problem, Removal, Service, Signed, card_text::CardText, moving::new_keys::NewKeys,
+    service::Desk,
+};
 
 /// In an outline, comes before the digest of the new keys that its preview named.
 const NEW_KEYS: char = '~';
@@ -218,6 +225,13 @@ impl Service {
         Ok(())
     }
 
+    /// The keys on a card that is to be granted which are known to be lost, or to have left.
+    async fn unfit_for(&self, intention: &Intention) -> BTreeSet<Key> {
+        let Intention::Grant(Grant { who, .. }) = intention else { return BTreeSet::new() };
+        let Some(Ok(card)) = CardText::find(who) else { return BTreeSet::new() };
+        self.hear_of_unfit_keys([card.keys()]).await
+    }
+
     /// Works out on a copy what an act would change.
     pub(crate) async fn foresee(
         &self,
@@ -225,16 +239,18 @@ impl Service {
         intention: Intention,
         risks: Risks,
     ) -> Result<Consequences, Problem> {
+        self.peer.await_completion(self.find(dossier).await?).await;
         self.load_named(dossier, &intention).await?;
-        let unheard = self.make_round(dossier, &intention).await?;
-        let asked = intention.clone();
+        let Round { unheard, forgotten } = self.make_round(dossier, &intention).await?;
+        let (asked, unfit) = (intention.clone(), self.unfit_for(&intention).await);
         let copies = move |desk: &mut Desk| {
             let report = desk.open.report();
             let whole_copy = (report.set_aside > 0).then(|| desk.open.whole_copy());
-            Ok((Basis::of(desk, &asked)?, whole_copy, report))
+            Ok((Basis::of(desk, &asked, &unfit)?, whole_copy, report))
         };
-        let ((basis, whole_copy, report), peer) =
+        let ((mut basis, whole_copy, report), peer) =
             (self.with(dossier, copies).await?, self.peer.clone());
+        basis.awaited.extend(forgotten);
         let foresee = move || {
             let plan = basis.plan(&intention, &risks, peer.signer())?;
             risks.check(&plan, &report, &basis.awaited)?;
@@ -280,13 +296,16 @@ impl Service {
             agreement.shown.as_deref().map(|it| it.split_once(NEW_KEYS).unwrap_or((it, "")));
         let (outline, new_keys_shown) = parts.unzip();
         let outline = outline.map(Outline::parse).transpose()?;
+        self.peer.await_completion(self.find(dossier).await?).await;
         self.load_named(dossier, &intention).await?;
-        if outline.is_none() {
-            self.make_round(dossier, &intention).await?;
-        }
-        let peer = self.peer.clone();
+        let round = match outline {
+            None => self.make_round(dossier, &intention).await?,
+            Some(_) => Round::default(),
+        };
+        let (peer, unfit) = (self.peer.clone(), self.unfit_for(&intention).await);
         let carry_out = move |desk: &mut Desk| {
-            let basis = Basis::of(desk, &intention)?;
+            let mut basis = Basis::of(desk, &intention, &unfit)?;
+            basis.awaited.extend(round.forgotten);
             let plan = match &outline {
                 Some(outline) => {
                     let mut plan = outline.plan(&intention, &basis.copy, peer.signer())?;
@@ -299,7 +318,12 @@ impl Service {
             plan.require_readmissions_named(&Risks::named(&risks.readmit, &basis.copy.now())?)?;
             let shown_to = Risks::named(&risks.show_to, &basis.copy.now())?;
             showing::require_named(&plan, &shown_to)?;
-            if plan.repeated_vote.is_some() {
+            let mut principal = plan.principal();
+            if let Some(admission) = &basis.admission {
+                plan.require_grants_of(admission)?;
+                principal = desk
+                    .sign(|author| Admission::sign_all(std::slice::from_ref(admission), author))?;
+            } else if plan.repeated_vote.is_some() {
                 showing::record(desk, &plan, &shown_to)?;
             } else {
                 desk.sign(|author| plan.sign(author))?;
@@ -308,10 +332,13 @@ impl Service {
             }
             let view = desk.dossier().now();
             let cautions = plan.readmissions.iter().map(Readmission::caution);
-            let cautions = cautions.chain(own_bars::caution(&plan)).filter(|_| outline.is_none());
+            let cautions = cautions
+                .chain(own_bars::caution(&plan))
+                .chain(plan.keys_left_in())
+                .filter(|_| outline.is_none());
             let acted = Acted {
-                signed: desk.signed(plan.principal()),
-                removal: plan.removed.and_then(|who| finality::removal(&view, who)),
+                signed: desk.signed(principal),
+                removal: plan.removal(&view),
                 may_lapse: plan.removed.is_some_and(finality::may_lapse(&view)),
                 others: plan.others_affected(),
                 missing_steps: plan.missing_steps(),
@@ -321,7 +348,7 @@ impl Service {
             let departure = plan.departure();
             Ok((acted, departure, outline.map(|outline| (outline, basis.copy))))
         };
-        let (mut acted, departure, shown) = self.with(dossier, carry_out).await?;
+        let (mut acted, departure, shown) = self.with_first(dossier, carry_out).await?;
         if let Some(departure) = &departure {
             let new_keys = departure.new_keys(self).await;
             if new_keys_shown.is_none() {
@@ -365,28 +392,47 @@ impl Service {
 }
 
 /// All that an act is planned on.
-struct Basis {
+pub(super) struct Basis {
     copy: Dossier,
     /// What each connected peer is known to hold.
     holdings: Vec<(Key, Cut)>,
     barred: Barred,
     /// What colleagues have shown, and have yet to send.
-    awaited: Vec<(Key, Name)>,
+    pub awaited: Vec<(Key, Name)>,
     inheritance: Option<Inheritance>,
+    /// What a grant to a card has to record, unless that is all there.
+    admission: Option<Admission>,
 }
 
 impl Basis {
-    fn of(desk: &mut Desk, intention: &Intention) -> Result<Self, Problem> {
+    pub fn of(
+        desk: &mut Desk,
+        intention: &Intention,
+        unfit: &BTreeSet<Key>,
+    ) -> Result<Self, Problem> {
         desk.require_complete()?;
         let holdings = desk.open.holdings().map(|(peer, held)| (peer, held.clone())).collect();
         // A removal must not wait for an earlier dossier to load.
         let gives_a_seat = matches!(intention, Intention::Grant(_) | Intention::ReplaceKey(_));
         let inheritance = gives_a_seat.then(|| desk.open.inheritance().cloned()).flatten();
         let (barred, awaited) = (desk.open.barred(), desk.open.awaited_work());
-        Ok(Self { copy: desk.dossier().clone(), holdings, barred, awaited, inheritance })
+        let mut admission = None;
+        if let Intention::Grant(Grant { who, role, name, .. }) = intention
+            && let Some(card) = CardText::find(who).transpose()?
+        {
+            name.as_deref().map_or(Ok(()), crate::lookup::new_person_name)?;
+            let door = Door {
+                dossier: desk.dossier(),
+                inheritance: inheritance.as_ref(),
+                me: desk.me(),
+                unfit,
+            };
+            admission = door.admission(&Entrant::with_card(card, name.clone()), (*role).into())?;
+        }
+        Ok(Self { copy: desk.dossier().clone(), holdings, barred, awaited, inheritance, admission })
     }
 
-    fn plan<'a>(
+    pub fn plan<'a>(
         &'a self,
         intention: &Intention,
         risks: &Risks,
@@ -394,7 +440,10 @@ impl Basis {
     ) -> Result<Plan<'a>, Problem> {
         let view = self.copy.now();
         let order = risks.order(&view)?;
-        let mut plan = Plan::make_in_order(intention, &self.copy, &self.holdings, order, signer)?;
+        let mut plan = match &self.admission {
+            Some(admission) => Plan::admitting(admission, &self.copy, signer)?,
+            None => Plan::make_in_order(intention, &self.copy, &self.holdings, order, signer)?,
+        };
         if let Some((who, moment)) = plan.removed.zip(plan.moment.as_ref()) {
             plan.unordered = UnorderedAct::all(&view, who, moment, &self.awaited)?;
         }

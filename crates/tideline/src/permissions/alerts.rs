@@ -105,6 +105,8 @@ pub enum Concern {
     DamagedExhibit,
     /// Backups from before this home was last sealed hold this person's key.
     EarlierBackups,
+    /// A key that has been reported lost, or as a leaver's, is not out for good.
+    StruckKey,
     /// A move from this dossier, or to it, is one that the members should not follow.
     DoubtfulMove,
     /// This dossier is given nothing of the one from which it claims to come, until the user says so.

@@ -1,7 +1,7 @@
 //! For tests: admins with a copy each, who sign what they intend and tell each other.
 
 use anyhow::{Result, anyhow};
-use tideline_core::{Dossier, Founding, Key, Pack, Signer, graph::Cut};
+use tideline_core::{Dossier, Founding, Key, Pack, Role, Setting, Signer, graph::Cut};
 
 use super::{Alert, Intention, alerts::Alerts, dead_ends, plan::Plan};
 
@@ -31,6 +31,7 @@ impl Board {
         let view = self.copies[to].now();
         let reader = Alerts { view: &view, me: self.key(to) };
         let mut alerts = [reader.of_permissions(), reader.of_notices()].concat();
+        alerts.extend(reader.of_own_bars(self.copies[to].id()));
         dead_ends::name_drops(&mut alerts, &self.copies[to], &self.signers[to]);
         reader.voice().deal(&mut alerts);
         alerts
@@ -42,6 +43,8 @@ impl Board {
             let people = 0..self.copies.len();
             people.clone().try_for_each(|it| self.tell(it, 0))?;
             people.clone().try_for_each(|it| self.tell(0, it))?;
+            people.clone().for_each(|it| self.announce(it, 0));
+            people.clone().for_each(|it| self.announce(0, it));
             people.clone().try_for_each(|it| self.acknowledge(it))?;
         }
         Ok(())
@@ -52,6 +55,24 @@ impl Board {
         for pack in graph.packs(&mut Cut::default(), &graph.whole())? {
             self.copies[to].stage(&Pack::decode(&pack)?.verify()?)?.commit();
         }
+        Ok(())
+    }
+
+    /// Tells only word of the permission operations, as when their content is then lost with a disk.
+    pub fn announce(&mut self, from: usize, to: usize) {
+        let known = self.copies[from].permissions();
+        let notices = known.ledger.entries().filter_map(|it| known.notice(it)).collect();
+        self.copies[to].hold_notices(notices);
+    }
+
+    /// Signs a setting, if its author may.
+    pub fn set(&mut self, by: usize, setting: Setting) -> Result<()> {
+        let (copy, signer) = (&mut self.copies[by], &self.signers[by]);
+        copy.now().require(signer.key(), Role::Admin)?;
+        let edit = copy.now().set(setting);
+        let mut author = copy.author(signer, 0);
+        author.edit(&edit)?;
+        author.seal()?.commit();
         Ok(())
     }
 

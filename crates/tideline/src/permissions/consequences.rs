@@ -135,6 +135,7 @@ impl Consequences {
         let flipped = [excluded, restored].concat();
         let survey = |dossier| Survey::near(dossier, pieces(plan.before.graph(), &flipped));
         let mut consequences = Self::of(plan, outline)?;
+        plan.speak_of_one_person(&mut consequences);
         let Some((before, after)) = survey(plan.before).zip(survey(&plan.after)) else {
             let note = "This changes too much text to check now. Any sentence that it leaves as \
                         nobody wrote it will be marked.";

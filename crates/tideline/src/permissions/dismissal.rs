@@ -1,6 +1,6 @@
 //! Removing one person from every dossier, as when they leave the cooperative.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::other_keys;
 use crate::{
     Consequences, Intention, Kind, Partner, Problem, Revoke, Risks, Service, Subject, Summary,
-    lookup, service::Desk, status,
+    card_text::CardText, lookup, service::Desk, status,
 };
 
 /// A slow hub must not hold up the removals from the other dossiers for longer, once no visit succeeds.
@@ -26,6 +26,9 @@ const HUB_PATIENCE: Duration = Duration::from_secs(8);
 pub struct Dismissal {
     /// Their whole key.
     pub key: String,
+    /// What names them in each revocation: their card if all their keys are meant, or else that key.
+    #[serde(default)]
+    pub who: String,
     /// The dossiers of which they are a member or could contest their way back into, or whose copy
     /// cannot tell. Never empty.
     pub dossiers: Vec<Prospect>,
@@ -51,20 +54,27 @@ pub async fn preview_dismissal(
     Subject { who, .. }: Subject,
 ) -> Result<Dismissal, Problem> {
     let summaries = service.summaries().await?;
-    let key = identify(service, &summaries, &who).await?;
+    let (keys, subject) = identify(service, &summaries, &who).await?;
+    let (key, keys) = (keys[0], Arc::<[Key]>::from(keys));
     if !service.activity.is_online() {
         // Going online to ask the hubs must not give them a last sync.
-        service.peer.turn_away(Some(key));
+        service.peer.turn_away(&keys);
     }
     let visited = Notify::new();
-    let news = join_all(summaries.iter().map(|it| catch_up(service, &it.id, key, &visited))).await;
+    let news =
+        join_all(summaries.iter().map(|it| catch_up(service, &it.id, keys.clone(), &visited)))
+            .await;
     let (mut dossiers, mut doubts) = (Vec::new(), Vec::new());
     let (mut replacements, mut footholds) = (Vec::new(), Vec::new());
     for dossier in &summaries {
+        let keys = keys.clone();
         let look = move |desk: &mut Desk| {
             let Permissions { ledger, roster, .. } = desk.dossier().permissions();
-            let replaced = Vec::from_iter(ledger.replacements(roster));
-            let foothold = if has_foothold(desk, key) {
+            // Her other keys are reported like her earlier ones, unless they go too.
+            let others = desk.dossier().now().keys_of(key).into_iter().filter(|_| keys.len() == 1);
+            let replaced =
+                Vec::from_iter(ledger.replacements(roster).chain(others.map(|it| (key, it))));
+            let foothold = if keys.iter().any(|&it| has_foothold(desk, it)) {
                 Ok(true)
             } else {
                 knows_its_members(desk).map(|_| false)
@@ -79,7 +89,7 @@ pub async fn preview_dismissal(
         replacements.extend(replaced);
         footholds.push(foothold);
     }
-    let places = other_keys::places(service, &summaries, &replacements, key, &risks).await;
+    let places = other_keys::places(service, &summaries, &replacements, &keys, &risks).await;
     for ((mut dossier, caught_up), foothold) in summaries.into_iter().zip(news).zip(footholds) {
         if matches!(foothold, Ok(true)) {
             let peer = service.peer.clone();
@@ -92,7 +102,7 @@ pub async fn preview_dismissal(
             let peers;
             (dossier.operations, peers) =
                 service.with(&dossier.id, observe).await.unwrap_or((dossier.operations, vec![]));
-            let removal = Intention::Revoke(Revoke { who: key.to_string(), since: None });
+            let removal = Intention::Revoke(Revoke { who: subject.clone(), since: None });
             let outcome = service.foresee(&dossier.id, removal, risks.clone()).await;
             let (consequences, problem) = (outcome.clone().ok(), outcome.err());
             dossiers.push(Prospect { dossier, peers, consequences, problem });
@@ -117,7 +127,7 @@ pub async fn preview_dismissal(
     if dossiers.is_empty() {
         return Err(nowhere(&who));
     }
-    Ok(Dismissal { key: key.to_string(), dossiers })
+    Ok(Dismissal { key: key.to_string(), who: subject, dossiers })
 }
 
 /// Whether `who` is a member, or could contest their removal and be one again.
@@ -128,20 +138,21 @@ pub(super) fn has_foothold(desk: &Desk, who: Key) -> bool {
 }
 
 /// Asks the members at hand for their news, since work that has not arrived by the preview is not kept.
-/// Where `who` seems to have no place a grant may be waiting at a hub, as may the user's own promotion.
+/// Where none of `keys` seems to have a place a grant may be waiting at a hub, as may the user's own promotion.
 /// So this fails for an admin if none answers, or if work that was left there has not come.
 /// Anyone else is only given the cause.
 /// The dossiers take turns at a hub, so each that has `visited` renews the patience of the others.
 async fn catch_up(
     service: &Service,
     dossier: &str,
-    who: Key,
+    keys: Arc<[Key]>,
     visited: &Notify,
 ) -> Result<Option<&'static str>, Problem> {
     let id = service.find(dossier).await?;
     service.peer.refresh(id).await;
-    let would_be_passed_over =
-        move |desk: &mut Desk| Ok(desk.require(Role::Reader).is_ok() && !has_foothold(desk, who));
+    let would_be_passed_over = move |desk: &mut Desk| {
+        Ok(desk.require(Role::Reader).is_ok() && !keys.iter().any(|&it| has_foothold(desk, it)))
+    };
     if !service.with(dossier, would_be_passed_over).await? || !service.reach_for_hubs(id).await? {
         return Ok(None);
     }
@@ -203,23 +214,42 @@ fn knows_its_members(desk: &mut Desk) -> Result<(), Problem> {
     }
 }
 
-/// A name must mean the same person in every dossier that has it.
-async fn identify(service: &Service, dossiers: &[Summary], who: &str) -> Result<Key, Problem> {
-    let mut keys = BTreeSet::new();
+/// The keys that are meant, and the card or key that names them in any dossier. A name must mean the same
+/// person in every dossier that has it.
+async fn identify(
+    service: &Service,
+    dossiers: &[Summary],
+    who: &str,
+) -> Result<(Vec<Key>, String), Problem> {
+    let (mut keys, mut cards) = (BTreeSet::new(), Vec::from_iter(CardText::find(who).transpose()?));
     for dossier in dossiers.iter().filter(|it| it.unreadable.is_none()) {
         let who = who.to_owned();
         let copy = service.copy(&dossier.id).await?;
-        match service.aside(move || lookup::person(&copy.now(), &who)).await? {
-            Ok(key) => _ = keys.insert(key),
+        let find = move || {
+            let keys = lookup::keys(&copy.now(), &who)?;
+            Ok::<_, Problem>((
+                keys[0],
+                copy.now().card_of(keys[0]).filter(|_| keys.len() > 1).cloned(),
+            ))
+        };
+        match service.aside(find).await? {
+            Ok((key, card)) => {
+                keys.insert(key);
+                cards.extend(card);
+            }
             Err(problem) if problem.kind == Kind::NotFound => {}
             Err(problem) => return Err(problem),
         }
     }
-    if keys.len() > 1 {
+    if let Some(card) =
+        cards.into_iter().find(|card| keys.iter().all(|it| card.keys().contains(it)))
+    {
+        return Ok((card.keys().into(), CardText(card).to_string()));
+    } else if keys.len() > 1 {
         let cause = format!("{who:?} is a different person in different dossiers");
         return Err(Kind::Invalid.because(cause, "give their key, which `tideline members` shows"));
     }
-    keys.pop_first().ok_or_else(|| nowhere(who))
+    keys.pop_first().map(|key| (vec![key], key.to_string())).ok_or_else(|| nowhere(who))
 }
 
 fn nowhere(who: &str) -> Problem {

@@ -3,23 +3,39 @@
 //! A vote that contradicts a forgotten one can undo a final removal, and a disk can go back in time
 //! without a trace. So each vote begins with a round of the other trustees and the hubs. It is refused
 //! where something shows that the copy is behind, and otherwise its preview says who was silent.
+//! A peer that syncs only when it is told to asks the trustees instead what its user last signed.
 
-use tideline_core::{Key, Log, View, graph::Name};
-use tideline_node::Report;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tideline_core::{Key, Log, OpId, View, graph::Name};
+use tideline_node::{OpenDossier, Report};
+use tokio::time::timeout;
 
 use super::{charters::motion_in_words, intention::Intention, plan::Plan};
 use crate::{Person, Problem, Service, list, reachability::Reachability, service::Desk};
 
+/// How long a trustee is given to say what the user last signed.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What came of a round.
+#[derive(Default)]
+pub(super) struct Round {
+    /// The trustees and hubs whose work may not all be here.
+    pub unheard: Vec<String>,
+    /// The user's own changes of permissions that a trustee has, and this copy lacks.
+    pub forgotten: Vec<(Key, Name)>,
+}
+
 impl Service {
     /// Syncs with the other trustees and the hubs, if the user is a trustee who may be about to vote.
-    /// Says who could not be heard.
     pub(super) async fn make_round(
         &self,
         dossier: &str,
         intention: &Intention,
-    ) -> Result<Vec<String>, Problem> {
+    ) -> Result<Round, Problem> {
         if matches!(intention, Intention::Grant(_) | Intention::Revoke(_) | Intention::Contest) {
-            return Ok(Vec::new());
+            return Ok(Round::default());
         }
         let id = self.find(dossier).await?;
         let others = |desk: &mut Desk| {
@@ -28,14 +44,25 @@ impl Service {
             trustees.retain(|&who| who != me && view.permissions().roster.role(who).is_some());
             Ok(was_trustee(&view, me).then_some(trustees))
         };
-        let Some(trustees) = self.with(dossier, others).await? else { return Ok(Vec::new()) };
-        let is_online = self.activity.is_online();
-        let heard = match is_online && self.peer.is_roaming() {
-            true => self.peer.make_round(id, &trustees).await,
-            false => Vec::new(),
+        let Some(trustees) = self.with(dossier, others).await? else { return Ok(Round::default()) };
+        // With no network the vote can still be cast, and its preview says that nobody was heard.
+        let calls = match self.activity.is_running() {
+            true => self.peer.is_roaming(),
+            false => !trustees.is_empty() && self.reach_for(&[]).await.is_ok(),
         };
+        let heard = if calls { self.peer.make_round(id, &trustees).await } else { Vec::new() };
+        let is_online = self.activity.is_online();
+        let ask = async |&who: &Key| {
+            let ends = timeout(PATIENCE, self.ask_last_signed(who, id)).await.ok().flatten();
+            ends.into_iter().flatten().map(move |name| (who, name))
+        };
+        let asked = trustees.iter().filter(|&&who| !calls && is_online && self.peer.can_find(who));
+        let asked = Vec::from_iter(asked.copied());
+        let mut forgotten =
+            Vec::from_iter(join_all(asked.iter().map(ask)).await.into_iter().flatten());
         let peer = self.peer.clone();
-        let unheard = move |desk: &mut Desk| {
+        let conclude = move |desk: &mut Desk| {
+            forgotten.retain(|(_, name)| desk.open.is_missing(name));
             let (partners, deposits) = (desk.open.report().peers, desk.open.deposits());
             let view = desk.dossier().now();
             let is_in_sync = |who| partners.iter().any(|it| it.peer == who && it.is_in_sync);
@@ -43,9 +70,22 @@ impl Service {
             let hubs = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online };
             let hubs = hubs.hubs().into_iter().filter(|it| !it.is_collected);
             let hubs = hubs.map(|it| format!("the hub at {}", it.place));
-            Ok(silent.map(|who| Person::of(&view, who).plain()).chain(hubs).collect())
+            let unheard = silent.map(|who| Person::of(&view, who).plain()).chain(hubs).collect();
+            Ok(Round { unheard, forgotten })
         };
-        self.with(dossier, unheard).await
+        self.with(dossier, conclude).await
+    }
+
+    /// The `most` latest ends of a trustee's own log of permissions, which tell them nothing of anyone else.
+    pub(crate) async fn last_signed(&self, id: OpId, who: Key, most: usize) -> Option<Vec<Name>> {
+        self.peer.glance().await.0.iter().find(|it| it.id == id && it.names(who))?;
+        let look = move |open: &mut OpenDossier| {
+            let graph = open.dossier().graph();
+            let branches = graph.branches_of(who, Log::Permissions).iter().rev().take(most);
+            let ends = branches.map(|&it| graph.name(graph.branch(it).tip()));
+            was_trustee(&open.dossier().now(), who).then(|| ends.collect())
+        };
+        self.peer.with(id, look).await.ok()?
     }
 }
 

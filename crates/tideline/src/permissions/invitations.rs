@@ -1,6 +1,6 @@
 //! Inviting by a link, and approving whoever asks to join with it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Inheritance, Key, OpId, Setting, rule::Standing};
@@ -152,12 +152,13 @@ pub async fn approve(
     };
 
     // The copy goes first, so that it is there when the newcomer hears.
+    let began = Instant::now();
     let is_told = !has_hubs
         || (service.peer.visit_hubs(id).await.is_ok()
             && !service.check_invitations(id).await?.has_failed);
     let caveat = "No hub could be told. They can join once Tideline has run here while online.";
     let caveat = match is_told {
-        true => service.lack_of_copy_at_hubs(id, who).await?,
+        true => service.lack_of_copy_at_hubs(id, who, began).await?,
         false => Some(caveat.into()),
     };
     Ok(Approved { acted, caveat })

@@ -4,6 +4,7 @@
 //! one of the handlers in `acts` then signs. A yes hands back the `outline` of what was shown.
 
 pub(crate) mod acts;
+pub(crate) mod admission;
 pub(crate) mod alerts;
 pub(crate) mod appointees;
 #[cfg(test)]
@@ -35,12 +36,14 @@ pub(crate) mod remedies;
 pub(crate) mod replacement;
 pub(crate) mod risks;
 pub(crate) mod showing;
+pub(crate) mod struck_keys;
 pub(crate) mod surroundings;
 pub(crate) mod turning_down;
 pub(crate) mod unordered;
 pub(crate) mod unsettled;
 pub(crate) mod voice;
 pub(crate) mod waivers;
+mod whole_person;
 pub(crate) mod writing_anyway;
 
 pub use self::{
@@ -62,7 +65,7 @@ pub use self::{
     },
     names::{Fingerprint, IdentityCheck, Naming, fingerprint_of, name, preview_name},
     next_step::{NextStep, StepKind},
-    people::{Members, People, Profile, WhichRoster, last_seen, members, people},
+    people::{KeysOfPerson, Members, People, Profile, WhichRoster, last_seen, members, people},
     risks::Risks,
     turning_down::{Refuse, TurnedDown, Withdraw, refuse, withdraw},
     unordered::UnorderedAct,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Dossier, Key, Role, Setting, View};
 use utoipa::ToSchema;
 
+use super::admission::Entrant;
 use crate::{
     NameWarning, Person, Problem, Service, Signed, Viewed, fingerprint::fingerprint, lookup,
     service::Desk,
@@ -51,11 +52,19 @@ pub async fn name(service: &Service, dossier: &str, request: Naming) -> Result<S
         desk.require(Role::Admin)?;
         let view = desk.dossier().now();
         let who = lookup::person(&view, &request.who)?;
-        let edit = view.set(Setting::PersonName(who, request.name));
-        let op = desk.sign(|author| author.edit(&edit))?;
+        let rename = |key| view.set(Setting::PersonName(key, request.name.clone()));
+        let is_alike = |&key: &Key| key != who && view.person_name(key) == view.person_name(who);
+        let (edit, others) = (
+            rename(who),
+            Vec::from_iter(view.keys_of(who).into_iter().filter(is_alike).map(rename)),
+        );
+        let op = desk.sign(|author| {
+            let op = author.edit(&edit)?;
+            others.iter().try_for_each(|edit| author.edit(edit).map(drop)).map(|()| op)
+        })?;
         Ok(desk.signed(op))
     };
-    service.with(dossier, carry_out).await
+    service.with_complete(dossier, carry_out).await
 }
 
 /// Who would get a name, and whether it could mislead.
@@ -70,14 +79,21 @@ pub async fn preview_name(
         let view = dossier.now();
         view.require(me, Role::Admin)?;
         let who = lookup::person(&view, &request.who)?;
-        Ok(IdentityCheck::of(&view, who, &[(who, request.name)].into()))
+        let entrant = Entrant::read(&request.who, None).ok().filter(|it| it.card.is_some());
+        let keys = entrant.iter().flat_map(|it| it.keys.clone()).chain([who]);
+        let check =
+            IdentityCheck::of(&view, who, &keys.map(|it| (it, request.name.clone())).collect());
+        Ok(IdentityCheck {
+            fingerprint: entrant.map_or(check.fingerprint.clone(), |it| it.fingerprint()),
+            ..check
+        })
     };
     service.view(dossier, check).await
 }
 
-/// The fingerprint of any key.
+/// The fingerprint of any key or card.
 pub async fn fingerprint_of(key: String) -> Result<Fingerprint, Problem> {
-    Ok(Fingerprint { fingerprint: fingerprint(lookup::key(&key)?) })
+    Ok(Fingerprint { fingerprint: Entrant::read(&key, None)?.fingerprint() })
 }
 
 impl IdentityCheck {
@@ -86,8 +102,9 @@ impl IdentityCheck {
         let name = new_names.get(&who).map(String::as_str).or(view.person_name(who));
         let twins = Vec::from_iter(view.people_keyed_like(who).take(SIMILAR_LISTED));
         let namesakes = name.into_iter().flat_map(|name| view.people_named_like(name));
-        let namesakes =
-            namesakes.filter(|it| *it != who && !twins.contains(it) && !new_names.contains_key(it));
+        let namesakes = namesakes.filter(|it| {
+            !view.are_one_person(*it, who) && !twins.contains(it) && !new_names.contains_key(it)
+        });
         let namesakes = Vec::from_iter(namesakes.take(SIMILAR_LISTED));
         let warning = if !twins.is_empty() {
             Some(NameWarning::SimilarKey)

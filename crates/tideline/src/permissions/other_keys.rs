@@ -17,17 +17,17 @@ pub(super) struct Place {
     person: Person,
 }
 
-/// The places of the other keys that `replacements` link to `key`, unless they are kept.
+/// The places of the other keys that `replacements` link to any of `keys`, unless they are kept.
 pub(super) async fn places(
     service: &Service,
     dossiers: &[Summary],
     replacements: &[(Key, Key)],
-    key: Key,
+    keys: &[Key],
     risks: &Risks,
 ) -> Vec<Place> {
-    let mut others = linked(key, replacements);
+    let mut others = BTreeSet::from_iter(keys.iter().flat_map(|&key| linked(key, replacements)));
     others.retain(|&it| {
-        it != key && !risks.keep.split(',').any(|kept| kept.parse().ok() == Some(it))
+        !keys.contains(&it) && !risks.keep.split(',').any(|kept| kept.parse().ok() == Some(it))
     });
     let mut places = Vec::new();
     for dossier in dossiers.iter().filter(|_| !others.is_empty()) {
@@ -71,7 +71,7 @@ pub(super) async fn report(
 }
 
 /// `key`, and all that can be reached from it by `replacements`, forwards or back.
-fn linked(key: Key, replacements: &[(Key, Key)]) -> BTreeSet<Key> {
+pub(crate) fn linked(key: Key, replacements: &[(Key, Key)]) -> BTreeSet<Key> {
     let mut neighbours = BTreeMap::<Key, Vec<Key>>::new();
     for (one, other) in replacements.iter().flat_map(|&(old, new)| [(old, new), (new, old)]) {
         neighbours.entry(one).or_default().push(other);

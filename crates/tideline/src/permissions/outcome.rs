@@ -42,7 +42,10 @@ impl Plan<'_> {
         let (view, after) = (self.before.now(), self.after.permissions());
         let before = view.permissions().roster;
         let members = before.members().chain(after.roster.members()).map(|(who, _)| who);
-        let is_affected = |&who: &Key| who != subject && before.role(who) != after.roster.role(who);
+        let along = self.carried_along();
+        let is_affected = |&who: &Key| {
+            who != subject && !along.contains(&who) && before.role(who) != after.roster.role(who)
+        };
         let affected = BTreeSet::from_iter(members.filter(is_affected));
         affected.into_iter().map(|who| Change::of(&view, after, self.me(), who)).collect()
     }

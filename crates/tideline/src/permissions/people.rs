@@ -10,7 +10,10 @@ use super::{
     consequences::{self, LastSeen},
     replacement::last_role,
 };
-use crate::{Person, Problem, Removal, Role, Service, Standing, Viewed, fingerprint::fingerprint};
+use crate::{
+    Person, Problem, Removal, Role, Service, Standing, Viewed, card_text::CardText,
+    fingerprint::fingerprint, lookup,
+};
 
 /// The access roster, by key. It is the same on every peer that holds the same operations and notices.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -19,6 +22,18 @@ pub struct Members {
     pub members: BTreeMap<String, Role>,
     /// Everyone else who has had a seat.
     pub removed: BTreeMap<String, Removal>,
+    /// The members again, with the keys that one card lists together.
+    #[serde(default)]
+    pub people: Vec<KeysOfPerson>,
+}
+
+/// One member.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeysOfPerson {
+    /// What she is called.
+    pub name: Option<String>,
+    /// Her keys that hold open seats, the highest first.
+    pub keys: Vec<String>,
 }
 
 /// The permission state, for people to read.
@@ -49,6 +64,18 @@ pub struct Profile {
     pub is_trustee: bool,
     /// Whether this is their peer.
     pub is_you: bool,
+    /// Its number, if this is one of the keys on a card.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device: Option<u8>,
+    /// For the highest of those keys: that card, which stands for them all in a request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub card: Option<String>,
+    /// With it, the card's fingerprint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub card_fingerprint: Option<String>,
+    /// For each of the others: that highest key. They are one person, and are to be shown as one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_person_as: Option<String>,
 }
 
 /// The two rosters differ only while a permission operation is held ahead of its content.
@@ -76,7 +103,17 @@ pub async fn members(
             Standing::Removed(removal) => Some((who.to_string(), removal)),
             Standing::Member(_) => None,
         };
+        let view = dossier.now();
+        let person = |(who, _): (Key, _)| {
+            let mut keys = lookup::by_rank(&view, view.keys_of(who));
+            keys.retain(|&key| roster.role(key).is_some());
+            let name = (keys.first() == Some(&who)).then(|| Person::of(&view, who).name)?;
+            Some(KeysOfPerson { name, keys: keys.iter().map(Key::to_string).collect() })
+        };
+        let mut people = Vec::from_iter(roster.members().filter_map(person));
+        people.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(Members {
+            people,
             members: roster.members().map(|(key, role)| (key.to_string(), role.into())).collect(),
             removed: roster.removed().filter_map(removal).collect(),
         })
@@ -95,7 +132,11 @@ pub async fn last_seen(service: &Service, dossier: &str) -> Result<Viewed<Vec<La
     let me = service.peer.key();
     let list = move |dossier: &Dossier| {
         let view = dossier.now();
-        let others = view.permissions().roster.members().filter(|&(who, _)| who != me);
+        let others = view
+            .permissions()
+            .roster
+            .members()
+            .filter(|&(who, _)| who != me && !view.is_spare(who));
         Ok(Vec::from_iter(others.map(|(who, _)| consequences::last_seen(&view, who))))
     };
     service.view(dossier, list).await
@@ -111,7 +152,20 @@ fn profiles(view: &View, me: Key) -> People {
         (std::cmp::Reverse(role), best.map(|seat| seat.rank).min())
     });
     let may_lapse = super::finality::may_lapse(view);
+    let chief = |who| {
+        let mut keys = lookup::by_rank(view, view.keys_of(who));
+        keys.sort_by_key(|&key| roster.role(key).is_none());
+        keys.first().copied().unwrap_or(who)
+    };
+    let card = |who| view.card_of(who).filter(|_| chief(who) == who);
     let describe = |(who, standing): (_, tideline_core::rule::Standing)| Profile {
+        device: view
+            .card_of(who)
+            .and_then(|card| card.keys().iter().zip(1..).find(|it| *it.0 == who))
+            .map(|it| it.1),
+        card: card(who).map(|it| CardText(it.clone()).to_string()),
+        card_fingerprint: card(who).map(CardText::fingerprint),
+        same_person_as: Some(chief(who)).filter(|&it| it != who).map(|it| it.to_string()),
         person: Person::of(view, who),
         fingerprint: fingerprint(who),
         standing: Standing::of(view.permissions(), me, who).unwrap_or(standing.into()),

@@ -12,6 +12,7 @@ use tideline_core::{
 };
 
 use super::{
+    admission::{Admission, Entrant},
     finality::{self, Finality},
     intention::{Grant, Intention, Propose, Repair, ReplaceKey, Revoke, Subject, Vote, VoteOut},
     next_step::NextStep,
@@ -24,7 +25,7 @@ use super::{
     unordered::UnorderedAct,
     voice::Voice,
 };
-use crate::{Kind, Person, Problem, lookup};
+use crate::{Kind, Person, Problem, card_text::CardText, lookup};
 
 /// What would be signed for one intention.
 pub(crate) struct Plan<'a> {
@@ -56,6 +57,8 @@ pub(crate) struct Plan<'a> {
     pub suspects_theft: bool,
     /// A motion that has its vote already. It then signs nothing, and only [shows](super::showing) that.
     pub repeated_vote: Option<Entry>,
+    /// Whom it lets in by her card.
+    pub entrant: Option<Entrant>,
     drops: Vec<Op>,
     upholds: Vec<Op>,
     /// What each connected peer is known to hold.
@@ -104,12 +107,31 @@ impl<'a> Plan<'a> {
             _ if plan.repeated_vote.is_some() => {}
             Intention::Grant(request) => plan.grant(request)?,
             Intention::Revoke(Revoke { who, .. }) => {
-                plan.revoke(lookup::person(&view, who)?, since)?;
+                let (keys, me) = (lookup::keys(&view, who)?, plan.me());
+                // The user's own key goes last, since she signs for the others with it.
+                if keys.contains(&me) {
+                    plan.revoke_others(
+                        &Vec::from_iter(keys.into_iter().filter(|&it| it != me)),
+                        since,
+                    )?;
+                    plan.revoke(me, since)?;
+                } else {
+                    plan.revoke(keys[0], since)?;
+                    plan.revoke_others(&keys[1..], since)?;
+                }
             }
-            Intention::Confirm(Subject { who, .. }) => plan.confirm(lookup::person(&view, who)?)?,
+            Intention::Confirm(Subject { who, .. }) => {
+                let keys = lookup::keys(&view, who)?;
+                plan.confirm(keys[0])?;
+                plan.revoke_others(&keys[1..], None)?;
+            }
             Intention::Contest => plan.contest()?,
             Intention::VoteOut(VoteOut { who, .. }) => {
-                plan.vote_out(lookup::person(&view, who)?, since)?
+                let keys = lookup::keys(&view, who)?;
+                plan.vote_out(keys[0], since)?;
+                if plan.after.now().require(plan.me(), Role::Admin).is_ok() {
+                    plan.revoke_others(&keys[1..], since)?;
+                }
             }
             Intention::ReplaceKey(request) => plan.replace_key(request, since)?,
             Intention::Propose(Propose { trustees, quorum, .. }) => {
@@ -138,7 +160,18 @@ impl<'a> Plan<'a> {
             }
         }
         plan.check_outcome(intention, since)?;
+        plan.require_one_vote_each()?;
         Ok(plan)
+    }
+
+    /// The plan that lets someone in by her card.
+    pub fn admitting(
+        admission: &Admission,
+        dossier: &'a Dossier,
+        signer: &'a Signer,
+    ) -> Result<Self, Problem> {
+        let mut plan = Self::empty(dossier, signer);
+        plan.admit(admission).map(|()| plan)
     }
 
     /// The plan that signs exactly these operations, which were worked out on an earlier version.
@@ -176,6 +209,7 @@ impl<'a> Plan<'a> {
             passes_on_bar: None,
             suspects_theft: false,
             repeated_vote: None,
+            entrant: None,
             drops: Vec::new(),
             upholds: Vec::new(),
             holdings: &[],
@@ -378,7 +412,17 @@ impl<'a> Plan<'a> {
     fn grant(&mut self, Grant { who: typed, role, name, .. }: &Grant) -> Result<(), Problem> {
         name.as_deref().map_or(Ok(()), lookup::new_person_name)?;
         let (view, role) = (self.before.now(), Role::from(*role));
-        let who = lookup::person(&view, typed)?;
+        let mut keys = lookup::keys(&view, typed)?;
+        let is_member = |&key: &Key| view.permissions().roster.role(key).is_some();
+        if keys.len() > 1 {
+            keys.retain(is_member);
+        }
+        let who = *keys.first().ok_or_else(|| {
+            let hint =
+                "to let them back in, give a role to each key that is still theirs, by that key";
+            Kind::Conflict
+                .because("they were removed, and one of their keys may be on a lost computer", hint)
+        })?;
         self.add(|view, me| view.plan_grant(me, who, role))?;
         if view.may_appoint_for_quorum(self.me()) {
             let grant = self.principal();
@@ -387,9 +431,15 @@ impl<'a> Plan<'a> {
             let cause = "nothing was signed, since this grant casts no vote that could drop or uphold a motion";
             return Err(Kind::Invalid.because(cause, "leave out --drop and --uphold"));
         }
-        self.names.extend(name.clone().map(|name| (who, name)));
+        if self.after.now().require(self.me(), Role::Admin).is_ok() {
+            self.grant_others(&keys[1..], role)?;
+        }
+        self.names.extend(keys.iter().filter_map(|&key| Some((key, name.clone()?))));
         // A further seat of the same role can outlive the first, so it is a promotion too.
-        if !lookup::is_whole_key(typed) && view.roster().role(who) <= Some(role) {
+        if !lookup::is_whole_key(typed)
+            && CardText::find(typed).is_none()
+            && view.roster().role(who) <= Some(role)
+        {
             self.unchecked_promotion = Some(Person::of(&view, who));
         }
         Ok(())

@@ -98,7 +98,7 @@ pub(crate) fn names_after_replacing(view: &View, old: Key, new: Key) -> BTreeMap
 }
 
 /// What an old key is called, once the name that `who` has is given to its replacement.
-fn former_name(view: &View, who: Key) -> Option<String> {
+pub(super) fn former_name(view: &View, who: Key) -> Option<String> {
     Some(format!("{} (old key)", view.person_name(who)?)).filter(|it| lookup::new_name(it).is_ok())
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use anyhow::Result;
 use tideline_model::scenario::Act;
 
-use super::{Report, evidence::Evidence};
+use super::{Promise, Report, evidence::Evidence};
 use crate::record::{Entry, Event, Micros, Reading, short};
 
 /// How many of a peer's faults, and of the lost permission operations, are told. They are the latest.
@@ -14,6 +14,9 @@ const LATEST: usize = 3;
 /// The broken promises with an example of each, then the permission operations that no peer held as the
 /// first calm ended, then how each peer stood. Times are in seconds from healing.
 pub fn diagnose(entries: &[Entry], report: &Report) -> Result<String> {
+    if report.promises.contains_key(&Promise::Strikes) {
+        return Ok(format!("{:?}", report.promises));
+    }
     let ends_calm = |it: &Entry| matches!(it.event, Event::Repeating | Event::Inventory);
     let end = entries.iter().position(ends_calm).unwrap_or(entries.len());
     let calm = Evidence::gather(&entries[..end])?;

@@ -22,6 +22,7 @@ mod saved;
 mod secrecy;
 mod state;
 mod synced;
+mod theft;
 mod told;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,6 +83,10 @@ pub enum Promise {
     Folders,
     /// Once parcels have expired, a laptop says that it has collected everything only if it has.
     Gaps,
+    /// A person's computers are one person, and the theft of one costs the others no work.
+    Devices,
+    /// Stewards remove every struck key and no other, within ten seconds of healing.
+    Strikes,
 }
 
 /// How one promise fared.
@@ -155,6 +160,9 @@ pub fn untested(reports: &[Report]) -> Vec<Promise> {
 
 /// Checks a whole record, in order of ending. It fails if the record makes no sense at all.
 pub fn check(entries: &[Entry]) -> Result<Report> {
+    if let Some(promises) = theft::check(entries) {
+        return Ok(Report { promises, converged_ms: None, events: census(entries)? });
+    }
     let errands = entries.iter().position(|entry| matches!(entry.event, Event::Errands));
     let (entries, errands) = entries.split_at(errands.unwrap_or(entries.len()));
     let evidence = Evidence::gather(entries)?;

@@ -46,6 +46,12 @@ impl Api {
         }
     }
 
+    /// The same, with paths that begin after `/api/`.
+    pub fn beyond_dossiers(&self) -> Self {
+        let base = self.base.split("/dossiers/").next().unwrap_or_default().to_owned();
+        Self { base, ..self.clone() }
+    }
+
     pub fn bytes(&self, path: &str) -> Answer<Vec<u8>> {
         let request = self.agent.get(format!("{}/{path}", self.base));
         body(path, request.header("Authorization", &self.authorization).call())

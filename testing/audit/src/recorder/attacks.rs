@@ -105,8 +105,9 @@ impl<'a> Hostile<'a> {
         command.args(["attack", kind, "--dossier", &cast.dossier, "--home"]).arg(&self.home);
         command.args([format!("--count={count}"), format!("--seed={seed}")]);
         command.arg(format!("--advertise={}", self.host.public_address()));
-        // The mole has a copy, and would hand it to the stranger: no system could prevent that.
-        let targets = cast.people.iter().filter(|person| person.part != Part::Stranger);
+        // The mole has a copy, and would hand it to the stranger or the leaver: no system could prevent that.
+        let targets =
+            cast.people.iter().filter(|it| !matches!(it.part, Part::Stranger | Part::Leaver));
         command.args(targets.map(|it| format!("--target={}@{}", it.key, it.address)));
         let bundle = self.home.with_extension("bundle");
         if bundle.exists() {

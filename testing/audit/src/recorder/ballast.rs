@@ -17,10 +17,12 @@ use crate::record::Request;
 
 /// Each word that an import changes takes an operation, and a snapshot is made after 30,000.
 const WORDS: usize = 4_000;
-const REVISIONS: usize = 8;
+pub const FOR_A_SNAPSHOT: usize = 8;
+/// So many revisions make none, and still take a while on a thin line.
+pub const FOR_A_DELAY: usize = 1;
 
 /// Has the clerk write the ballast, and returns a bundle that holds it.
-pub fn write(founder: &Laptop, api: &Api) -> Result<Vec<u8>> {
+pub fn write(founder: &Laptop, api: &Api, revisions: usize) -> Result<Vec<u8>> {
     let (dossier, home) = (&founder.cast.dossier, founder.home.with_file_name("clerk"));
     founder.sign(api, Request::Grant(founder.cast.clerk.clone(), Role::Editor))?;
     let [given, folder, returned] =
@@ -28,7 +30,7 @@ pub fn write(founder: &Laptop, api: &Api) -> Result<Vec<u8>> {
     fs::write(&given, api.bytes("bundle").map_err(|failure| anyhow!("{failure:?}"))?)?;
     command(&home, &["bundle", "read", &given.to_string_lossy()])?;
     fs::create_dir(&folder)?;
-    for draft in 0..=REVISIONS {
+    for draft in 0..=revisions {
         let line = |number| {
             let word = blake3::hash(format!("{draft} {number}").as_bytes()).to_hex();
             format!("Entry {number}.\nIt is w{}.\n", &word[..16])

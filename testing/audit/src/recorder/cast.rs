@@ -27,6 +27,8 @@ pub enum Part {
     Outcast,
     /// Knows the dossier's id, was never invited, and asks all the same.
     Stranger,
+    /// An admin who is removed for good before the faults begin, and goes on asking throughout them.
+    Leaver,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,10 +51,21 @@ impl Cast {
     /// Makes a home in `directory` for each address. The first holds the dossier and the others
     /// only their keys. The last two are the outcast's and the stranger's.
     pub fn prepare(directory: &Path, addresses: &[SocketAddr], hubs: &[&str]) -> Result<Self> {
+        Self::prepare_with_leaver(directory, addresses, None, hubs)
+    }
+
+    /// The same, with one more home after those if there is an address for a `leaver`.
+    pub(super) fn prepare_with_leaver(
+        directory: &Path,
+        addresses: &[SocketAddr],
+        leaver: Option<SocketAddr>,
+        hubs: &[&str],
+    ) -> Result<Self> {
         ensure!((FOUNDERS + 3..=20).contains(&addresses.len()), "a run takes 6 to 20 peers");
         let mut people = Vec::new();
-        for (index, &address) in addresses.iter().enumerate() {
+        for (index, &address) in addresses.iter().chain(&leaver).enumerate() {
             let part = match addresses.len() - index {
+                0 => Part::Leaver,
                 1 => Part::Stranger,
                 2 => Part::Outcast,
                 _ => Part::Colleague,

@@ -73,11 +73,37 @@ impl<'a> Drill<'a> {
         self.agree().map(drop)
     }
 
-    /// Gives everyone the ballast, and waits until each has a snapshot.
-    pub fn make_snapshots(&mut self) -> Result<()> {
-        let api = self.api(ANN)?;
-        ballast::deliver(&api, &ballast::write(self.laptop(ANN), &api)?)?;
-        self.await_snapshots(&self.members)
+    /// Brings about what a storm often fails to: a sync that brings work, new trustees, word of a removal that
+    /// outruns its past, and a removal that lasts, against which its subject strikes back once it is final.
+    pub fn part_with_the_leaver(&mut self, has_snapshots: bool) -> Result<()> {
+        let (leaver, api) = (self.victims.len() - 1, self.api(ANN)?);
+        let key = self.key(leaver);
+        // She can ask only for a file that her copy lists.
+        self.sign(ANN, attachment("lease".into(), 20_000))?;
+        self.sync_after_an_absence()?;
+        self.readmit(DEE, Role::Admin)?;
+        self.sign(BOB, Request::Propose([ANN, BOB, DEE].map(|it| self.key(it)).into()))?;
+        self.agree()?;
+        self.sign(ANN, charters::awaited_vote(&api).context("Ann is asked for no vote")?)?;
+        let revisions = if has_snapshots { ballast::FOR_A_SNAPSHOT } else { ballast::FOR_A_DELAY };
+        let ballast = ballast::write(self.laptop(ANN), &api, revisions)?;
+        self.readmit(leaver, Role::Admin)?;
+
+        self.members.retain(|&it| it != leaver);
+        self.cut_off(&[leaver])?;
+        self.sign(leaver, Request::Insert(0, '8'))?;
+        self.sign(leaver, Request::Revoke(self.key(EVE)))?;
+        self.network.set_link(self.victims[ANN].host, THIN_LINE);
+        ballast::deliver(&api, &ballast)?;
+        self.sign(ANN, Request::Revoke(key.clone()))?;
+        self.watch(BOB, "word of the removal", |it| !it.access.members.contains_key(&key))?;
+        self.network.set_isolated(self.victims[ANN].host, true);
+        self.network.set_link(self.victims[ANN].host, Link::OFFICE);
+        self.until_steady(BOB)?;
+        self.network.set_isolated(self.victims[ANN].host, false);
+        self.confirm_and_hear_out(leaver)?;
+        [BOB, CAT].into_iter().try_for_each(|it| self.laptop(it).fetch_all(&self.api(it)?))?;
+        if has_snapshots { self.await_snapshots(&self.members) } else { Ok(()) }
     }
 
     pub fn test_each_promise(&mut self) -> Result<()> {
@@ -160,7 +186,7 @@ impl<'a> Drill<'a> {
     /// removal of her has since excluded.
     fn waive_a_removal_and_load_snapshots(&mut self) -> Result<()> {
         let (api, dee) = (self.api(ANN)?, self.key(DEE));
-        let ballast = ballast::write(self.laptop(ANN), &api)?;
+        let ballast = ballast::write(self.laptop(ANN), &api, ballast::FOR_A_SNAPSHOT)?;
         self.agree()?;
         self.network.set_link(self.victims[ANN].host, THIN_LINE);
         ballast::deliver(&api, &ballast)?;
@@ -210,10 +236,15 @@ impl<'a> Drill<'a> {
         self.cut_off(&[outcast])?;
         self.sign(outcast, Request::Insert(0, '8'))?;
         self.sign(outcast, Request::Revoke(self.key(EVE)))?;
-        self.sign(ANN, Request::Revoke(key.clone()))?;
+        self.sign(ANN, Request::Revoke(key))?;
+        self.confirm_and_hear_out(outcast)
+    }
+
+    /// Ann types on, and Bob confirms the removal of someone who is cut off, before that one's work arrives.
+    fn confirm_and_hear_out(&mut self, outcast: usize) -> Result<()> {
         self.sign(ANN, Request::Insert(0, '9'))?;
         self.agree()?;
-        self.sign(BOB, Request::Confirm(key))?;
+        self.sign(BOB, Request::Confirm(self.key(outcast)))?;
         let known = self.agree()?.log.len();
         self.network.heal();
         wait_until("the outcast's work has reached Ann", || {

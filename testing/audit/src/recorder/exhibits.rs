@@ -80,7 +80,7 @@ impl Laptop<'_> {
         Ok(())
     }
 
-    fn fetch_all(&self, api: &Api) -> Result<()> {
+    pub fn fetch_all(&self, api: &Api) -> Result<()> {
         for Exhibit { name, .. } in self.list_exhibits(api)? {
             if self.fetch_exhibit(api, &name, PATIENCE)? {
                 self.open_exhibit(api, &name)?;

@@ -20,13 +20,20 @@ mod misfortune;
 mod reader;
 mod shifts;
 pub mod storm;
+pub mod theft;
 mod typist;
 mod views;
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 pub use cast::Cast;
+
+/// Plays one kind of run from a seed in a directory, and writes its record.
+pub type Recorder = fn(storm::Settings, u64, &Path, &Path) -> Result<()>;
 
 /// How long peers are watched after healing: half as long again as they are allowed.
 const WATCH: Duration = Duration::from_secs(15);

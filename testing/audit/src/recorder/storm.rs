@@ -67,7 +67,10 @@ pub struct Settings {
     /// How many hubs the dossier lists. They have faults of their own, and one editor's home is then sealed
     #[arg(skip)]
     pub hubs: usize,
-    /// Whether every peer has a snapshot before the faults begin. A drill makes its own
+    /// Whether a storm has one more peer, who is removed by scripted steps before the faults begin
+    #[arg(skip)]
+    pub has_leaver: bool,
+    /// Whether those steps leave every member with a snapshot. A drill makes its own
     #[arg(skip)]
     pub has_snapshots: bool,
 }
@@ -76,14 +79,16 @@ pub struct Settings {
 pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Result<()> {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let (network, journal) = (Network::start(seed)?, Journal::open(record)?);
-    let links = [Link::OFFICE, Link::OFFICE, Link::HOTEL].into_iter().cycle().take(settings.peers);
+    let links = [Link::OFFICE, Link::OFFICE, Link::HOTEL].into_iter().cycle();
+    let links = links.take(settings.peers + usize::from(settings.has_leaver));
     let hosts = links.map(|link| network.add_host(link)).collect::<Result<Vec<_>, _>>()?;
     let addresses: Vec<_> = hosts.iter().map(|host| host.public_address()).collect();
     let hubs =
         (0..settings.hubs).map(|it| Hub::start(&directory.join(format!("hub-{it}")), &journal));
     let hubs = hubs.collect::<Result<Vec<_>>>()?;
     let listed = Vec::from_iter(hubs.iter().map(|it| it.address.as_str()));
-    let cast = Cast::prepare(directory, &addresses, &listed)?;
+    let (addresses, leaver) = addresses.split_at(settings.peers);
+    let cast = Cast::prepare_with_leaver(directory, addresses, leaver.first().copied(), &listed)?;
     let mut victims = Vec::new();
     for (index, &host) in hosts.iter().enumerate() {
         let laptop = Laptop::new(&cast, index, Cast::home(directory, index), &journal);
@@ -152,8 +157,8 @@ impl Storm<'_> {
                 drill.settle_rival_links()?;
                 drill.lose_a_removal()?;
             }
-        } else if self.settings.has_snapshots {
-            drill.make_snapshots()?;
+        } else if self.settings.has_leaver {
+            drill.part_with_the_leaver(self.settings.has_snapshots)?;
         }
         self.hubs.iter_mut().try_for_each(Hub::boot)
     }
@@ -178,7 +183,8 @@ impl Storm<'_> {
     }
 
     fn rage(&mut self, directory: &Path) -> Result<()> {
-        let victims = self.victims;
+        // The leaver only asks, and takes no share of the faults or of the typing.
+        let victims = &self.victims[..self.settings.peers];
         let network = self.network;
         let founder = &self.victims[0].laptop;
         let mole = &Hostile::new(&directory.join("mole"), network, founder)?;

@@ -3,13 +3,17 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
 
 mod doctored;
+mod theft;
 
 use std::{fs, path::Path, sync::LazyLock};
 
 use tideline_audit::{
     checker::{self, Promise, Report},
     record::{self, Entry, Event},
-    recorder::storm::{self, Settings},
+    recorder::{
+        Recorder,
+        storm::{self, Settings},
+    },
 };
 
 const SMALL: Settings = Settings {
@@ -20,6 +24,7 @@ const SMALL: Settings = Settings {
     drill: false,
     has_rare_steps: false,
     hubs: 0,
+    has_leaver: false,
     has_snapshots: false,
 };
 
@@ -30,12 +35,16 @@ static WITH_RARE_STEPS: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     record("rare-steps", 1, Settings { drill: true, has_rare_steps: true, ..SMALL })
 });
 
-/// The record stays until the next run, so that a failure can be looked into.
 fn record(name: &str, seed: u64, settings: Settings) -> Vec<Entry> {
+    record_by(storm::run, name, seed, settings)
+}
+
+/// The record stays until the next run, so that a failure can be looked into.
+fn record_by(recorder: Recorder, name: &str, seed: u64, settings: Settings) -> Vec<Entry> {
     let directory = tempfile::tempdir().unwrap();
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("audit-{name}.jsonl"));
     fs::write(&path, []).unwrap();
-    storm::run(settings, seed, directory.path(), &path).unwrap();
+    recorder(settings, seed, directory.path(), &path).unwrap();
     record::load(&[path]).unwrap()
 }
 

@@ -98,7 +98,7 @@ fn compare_arrivals(ann: &Writer, dice: &mut ChaCha8Rng) -> Result<()> {
 }
 
 /// A replica that has got the last edits of the branches in a random order, each with all that it needs.
-fn copy_fork_by_fork(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier> {
+pub fn copy_fork_by_fork(source: &Dossier, dice: &mut impl Rng) -> Result<Dossier> {
     let graph = source.graph();
     let mut tips = Vec::from_iter(graph.branches().map(|it| it.1.tip()));
     tips.shuffle(dice);

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_core::Op;
+use tideline_core::{Op, Pack};
 use tideline_core_tests::{
     enact::Enactment,
     hostile::{Target, check_canonical, sections},
@@ -50,6 +50,21 @@ fn a_damaged_pack_is_refused_whole_or_says_what_the_honest_one_did() -> Result<(
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         for round in 0..200 {
             let bytes = mutant(&target.pack, 0, &mut dice);
+            let checked = target.send_forged(&bytes).and_then(|()| target.load(&bytes));
+            checked.with_context(|| format!("seed {seed}, round {round}"))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn so_is_a_damaged_pack_in_columns() -> Result<()> {
+    for seed in seeds(6) {
+        let target = Target::new(seed)?;
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        assert!(Pack::decode(&target.columns)?.operations() > 0);
+        for round in 0..400 {
+            let bytes = mutant(&target.columns, 0, &mut dice);
             let checked = target.send_forged(&bytes).and_then(|()| target.load(&bytes));
             checked.with_context(|| format!("seed {seed}, round {round}"))?;
         }

@@ -347,9 +347,8 @@ fn nothing_vanishes_doubles_or_changes_its_line_unmarked_whatever_is_chosen() ->
     Ok(())
 }
 
-/// The undo leaves one card for three clauses, and a side then lacks a change that a colleague made after a disputed one.
+/// The undo leaves one card for three clauses, and a colleague has made a change there after a disputed one.
 #[test]
-#[should_panic(expected = "came back")] // Known bug.
 fn a_card_that_an_undo_has_widened_keeps_every_undisputed_change() {
     Story::new(1038).unwrap().play(STEPS).unwrap();
 }

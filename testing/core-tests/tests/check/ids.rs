@@ -4,8 +4,8 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Dossier, Draft, Edit, Founding, Links, Op, Restore, Signer,
-    graph::{Graph, MOST_HASHES_FOR_AN_ID},
+    Anchor, Char, Dossier, Draft, Edit, Founding, Links, Log, Op, Restore, Signer,
+    graph::{Graph, MOST_HASHES_FOR_AN_ID, Name},
     reads,
 };
 use tideline_core_tests::delivery::{copy, restore};
@@ -58,6 +58,10 @@ fn check_ids(dossier: &Dossier) -> Result<()> {
         ensure!(blake3::keyed_hash(&dossier.id().0, &encoding) == graph.id(op).0, "{op:?}");
         ensure!(hashes_for(graph, op) <= MOST_HASHES_FOR_AN_ID, "{op:?} is costly");
         ensure!(graph.locate(&graph.name(op)) == Some(op), "{op:?} cannot be found");
+        let name = Name::new(ann().key(), Log::Edits, graph.position(op).1, graph.id(op));
+        let before = reads::hashes();
+        ensure!(graph.name(op) == name, "{op:?} has another name");
+        ensure!(graph.proof(op).is_none() || reads::hashes() == before, "{op:?} was hashed");
     }
     let one_by_one = || (0..graph.end().0).map(|op| graph.id(Op(op)));
     ensure!(graph.ids().eq(one_by_one()) && graph.ids().rev().eq(one_by_one().rev()));
@@ -85,6 +89,26 @@ fn every_id_is_true_after_forks_dropped_drafts_a_snapshot_and_a_copy() -> Result
         for replica in [&dossier, &restored, &copy(&dossier, &dossier.graph().whole())?] {
             check_ids(replica).with_context(|| format!("seed {seed}"))?;
         }
+    }
+    Ok(())
+}
+
+/// A pack's old links are hashed again several at a time, and any wrong id would fail its signature.
+#[test]
+fn ids_are_true_when_each_pack_links_many_old_runs() -> Result<()> {
+    for seed in seeds(6) {
+        let (dice, mut dossier) = (&mut ChaCha8Rng::seed_from_u64(seed), pasted()?);
+        let mut follower = dossier.clone();
+        for _ in 0..6 {
+            let (mut had, mut draft) = (dossier.graph().whole(), dossier.draft());
+            (0..80).try_for_each(|_| add_run(&mut draft, dice))?;
+            draft.seal_as(&ann(), 0)?.commit();
+            for pack in dossier.graph().packs(&mut had, &dossier.graph().whole())? {
+                follower.receive(&pack).with_context(|| format!("seed {seed}"))?;
+            }
+        }
+        check_ids(&follower)?;
+        assert_eq!(follower.now().digest(), dossier.now().digest());
     }
     Ok(())
 }

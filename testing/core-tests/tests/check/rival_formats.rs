@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Attribute, Dossier, Edit, Format, Growth, Revision, RivalFormats, Role, Span, Spans, Styling,
+    Attribute, Change, Dossier, Edit, Format, Growth, Revision, RivalFormats, Role, Span, Spans,
+    Styling,
 };
 
 use crate::{
@@ -155,6 +156,56 @@ fn a_style_that_is_set_before_a_colleagues_has_reached_the_page_is_its_rival() -
     author.revise(&[Revision::Rewrite(rewrite)])?;
     author.seal()?.commit();
     assert_eq!(ann.rivals().first().map(|it| &it.1[..]), Some(&["heading 1", "quote"][..]));
+    Ok(())
+}
+
+#[test]
+fn so_is_one_that_is_set_by_an_edit_which_adds_or_deletes_a_line() -> Result<()> {
+    for (at, delete, insert) in [(5, 0, "\nNew."), (5, 6, ""), (0, 0, "New.\n")] {
+        let [mut ann, mut bob, _] = team(0, "Rent.\nRoof.\nPets.")?;
+        let style = |slot, value| {
+            let mut spans = Spans::default();
+            spans.set(Attribute::PARAGRAPH, slot..slot + 1, value);
+            spans
+        };
+        let on_her_page = ann.dossier.graph().whole();
+        bob.change(&[], &style(0, "heading 1"), Styling::BySlot)?;
+        ann.hear(&bob)?;
+        let (change, slot) =
+            (Change { at, delete, insert: insert.into() }, if at == 0 { 5 } else { 0 });
+        let rewrite = ann.dossier.plan_rewrite(
+            ann.root(),
+            &[change],
+            &style(slot, "quote"),
+            Styling::BySlot,
+        )?;
+        let mut author = ann.dossier.author(&ann.signer, 0);
+        author.recorder().limit_to(&on_her_page);
+        author.revise(&[Revision::Rewrite(rewrite)])?;
+        author.seal()?.commit();
+        let is_it =
+            |it: &(Range<u32>, Vec<&str>)| it.0.contains(&slot) && it.1 == ["heading 1", "quote"];
+        assert!(ann.rivals().iter().any(is_it), "{insert:?} gave {:?}", ann.lines());
+    }
+    Ok(())
+}
+
+#[test]
+fn one_fork_that_differs_is_a_rival_among_many_that_agree_in_any_order() -> Result<()> {
+    let [ann, bob, _] = team(0, LEASE)?;
+    let mut forks = vec![bob; 12];
+    forks[0].link(TENANT, "one")?;
+    for (nth, fork) in forks.iter_mut().enumerate().skip(1) {
+        (0..=nth).try_for_each(|_| fork.link(TENANT.start..TENANT.end + nth as u32, "other"))?;
+    }
+    for _ in 0..forks.len() {
+        let mut ann = ann.clone();
+        forks.iter().try_for_each(|fork| ann.hear(fork))?;
+        assert_eq!(ann.rivals(), [(TENANT, vec!["one", "other"])]);
+        ann.link(TENANT, "one")?;
+        assert_eq!(ann.rivals(), []);
+        forks.rotate_left(1);
+    }
     Ok(())
 }
 

@@ -144,6 +144,39 @@ fn a_text_in_thousands_of_fragments_shows_the_models_bytes_too() -> Result<()> {
 }
 
 #[test]
+fn rivals_are_those_that_a_climb_up_the_tree_finds() -> Result<()> {
+    let mut counts = [0; 2];
+    for seed in seeds(30) {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let dossier = wild_dossier(seed, SHORT_BURST, &mut dice)?;
+        let graph = dossier.graph();
+        let anchor_of = |char: Char| match graph.piece(graph.origin(char).0).effect() {
+            Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
+                if chars.start == char { anchor } else { Anchor::after(char - 1) }
+            }
+            _ => panic!("a root hangs from nothing"),
+        };
+        for _ in 0..graph.char_count().min(300) {
+            let both = [0; 2].map(|_| dice.random_range(0..graph.char_count()));
+            if dossier.root_of(both[0]) != dossier.root_of(both[1]) {
+                continue;
+            }
+            let (mut chars, mut sides) = (both, [None; 2]);
+            while chars[0] != chars[1] {
+                let later = usize::from(chars[1] > chars[0]);
+                let anchor = anchor_of(chars[later]);
+                (chars[later], sides[later]) = (anchor.char, Some(anchor.side));
+            }
+            let are_rivals = sides[0].is_some() && sides[0] == sides[1];
+            assert_eq!(dossier.are_rivals(both), are_rivals, "seed {seed}");
+            counts[usize::from(are_rivals)] += 1;
+        }
+    }
+    assert!(counts.iter().all(|&it| it > 100), "{counts:?}");
+    Ok(())
+}
+
+#[test]
 fn a_past_version_shows_what_a_replica_that_held_only_it_would() -> Result<()> {
     for seed in seeds(40) {
         let mut dice = ChaCha8Rng::seed_from_u64(!seed);

@@ -50,6 +50,9 @@ enum Benchmark {
     Mailbox(peers::mailbox::CatchUpArguments),
     /// What a change of members costs a laptop that uses a mailbox, and the hub
     MailboxMembers(peers::mailbox::MembersArguments),
+    /// A new laptop, a team or a leaver, across many dossiers
+    #[command(subcommand)]
+    People(peers::people::Job),
     /// A real peer joins, and fetches and verifies everything
     FirstCopy(peers::first_copy::Arguments),
     /// A real peer starts and shows the text: time, memory and disk
@@ -64,12 +67,16 @@ enum Benchmark {
     Idle(peers::shelf::IdleArguments),
     /// A real peer is days behind on many dossiers
     Laptop(peers::shelf::LaptopArguments),
+    /// A real peer with many dossiers shows its first page, and searches them all
+    Desk(peers::desk::Arguments),
     /// One person's large import, or their million keystrokes, reaches a colleague
     Import(peers::import::Arguments),
     /// An import crosses the thin line of a member with six partners: copies, and live edits' delay
     ThinLine(peers::thin_line::Arguments),
     /// A laptop fetches a large exhibit from a colleague who goes on typing
     Exhibit(peers::exhibit::Arguments),
+    /// A folder is attached, left at a hub and fetched from there, while people type
+    ExhibitsAtHub(peers::exhibits_at_hub::Arguments),
     /// An editor attacks many connected peers, and is removed: what that costs them
     Siege(peers::siege::Arguments),
     /// One hub on two cores carries ten thousand clients' packets, until it cannot
@@ -99,16 +106,19 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Benchmark::WholeLaptop(arguments) => peers::whole_laptop::run(arguments),
         Benchmark::Mailbox(arguments) => peers::mailbox::catch_up(arguments),
         Benchmark::MailboxMembers(arguments) => peers::mailbox::members(arguments),
+        Benchmark::People(job) => peers::people::run(job),
         Benchmark::FirstCopy(arguments) => peers::first_copy::run(arguments),
         Benchmark::Start(arguments) => peers::start::run(arguments),
         Benchmark::Views(arguments) => peers::views::run(arguments),
         Benchmark::Quiet(arguments) => peers::quiet::run(arguments),
         Benchmark::Removal(arguments) => peers::removal::run(arguments),
         Benchmark::Idle(arguments) => peers::shelf::idle(arguments),
+        Benchmark::Desk(arguments) => peers::desk::run(arguments),
         Benchmark::Laptop(arguments) => peers::shelf::laptop(arguments),
         Benchmark::Import(arguments) => peers::import::run(arguments),
         Benchmark::ThinLine(arguments) => peers::thin_line::run(arguments),
         Benchmark::Exhibit(arguments) => peers::exhibit::run(arguments),
+        Benchmark::ExhibitsAtHub(arguments) => peers::exhibits_at_hub::run(arguments),
         Benchmark::Siege(arguments) => peers::siege::run(arguments),
         Benchmark::Hub(arguments) => hub::run(arguments),
         Benchmark::HubMail(arguments) => hub::mail::run(arguments),

@@ -1,7 +1,7 @@
 //! The standard dossier: two million keystrokes by three hundred authors.
 
 use anyhow::{Result, ensure};
-use tideline_core::{Founding, Key, Role};
+use tideline_core::{Founding, Key, KeyCard, Role, Signer};
 
 use crate::world::{self, Bulk, World};
 
@@ -82,20 +82,26 @@ impl History {
         let secret = |name: &str| world::secret(self.seed, name);
         let founder = secret("author 0");
         let salt = secret(&format!("dossier {number}"));
-        let mut world = World::create(Founding::sole(world::key(founder), salt), founder)?;
+        let world = World::create(Founding::sole(world::key(founder), salt), founder)?;
+        let mut newsroom = self.staff(number, world);
+        for &editor in newsroom.authors[1..].iter().chain(&newsroom.laptops) {
+            newsroom.world.grant(newsroom.authors[0], editor, Role::Editor)?;
+        }
+        newsroom.share();
+        newsroom.write(&newsroom.authors.clone(), Bulk { ops: self.history, ..newsroom.typing })?;
+        newsroom.share();
+        Ok(newsroom)
+    }
+
+    /// Enrols this history's people in a world, which may hold their work already.
+    pub fn staff(&self, number: u64, mut world: World) -> Newsroom {
+        let secret = |name: &str| world::secret(self.seed, name);
         let names = (0..self.authors).map(|rank| format!("author {rank}"));
         let authors = Vec::from_iter(names.map(|name| world.enrol(secret(&name))));
         let laptops = LAPTOPS.map(|name| world.enrol(secret(name)));
-        for &editor in authors[1..].iter().chain(&laptops) {
-            world.grant(authors[0], editor, Role::Editor)?;
-        }
         let seed = self.seed.wrapping_add(number << 48);
         let typing = Bulk { run: self.run, source: self.prose, seed, ..Bulk::default() };
-        let mut newsroom = Newsroom { world, authors, laptops, typing, seed };
-        newsroom.share();
-        newsroom.write(&newsroom.authors.clone(), Bulk { ops: self.history, ..typing })?;
-        newsroom.share();
-        Ok(newsroom)
+        Newsroom { world, authors, laptops, typing, seed }
     }
 }
 
@@ -108,6 +114,23 @@ impl Newsroom {
     /// Enrols someone new.
     pub fn recruit(&mut self, name: &str) -> Key {
         self.world.enrol(world::secret(self.seed, name))
+    }
+
+    /// Gives each author and laptop a card, with two more keys that are let in and never used.
+    pub fn grant_spare_keys(&mut self, seed: u64) -> Result<()> {
+        let founder = self.founder();
+        let authors = (0..self.authors.len()).map(|rank| format!("author {rank}"));
+        for name in authors.chain(LAPTOPS.map(String::from)) {
+            let [first, second, third] = ["", ", device 2", ", device 3"]
+                .map(|it| Signer::from_seed(world::secret(seed, &format!("{name}{it}"))));
+            let card = KeyCard::sign(&[&first, &second, &third], [0; 64]);
+            self.world.edit(founder, None, &self.world.dossier().now().set_card(card))?;
+            for spare in [second, third] {
+                self.world.grant(founder, spare.key(), Role::Editor)?;
+            }
+        }
+        self.share();
+        Ok(())
     }
 
     /// Gives the authors and the laptops everything.

@@ -3,10 +3,9 @@
 use std::{collections::BTreeMap, fs};
 
 use anyhow::Result;
-use rustix::thread::sched_getaffinity;
 use tideline_harness::{Memory, size_of_files};
 
-use super::{Machine, Person, Phase, Record, SECOND, Time, record::Footprint};
+use super::{CoreTimes, Machine, Person, Phase, Record, SECOND, Time, record::Footprint};
 
 const INTERVAL: Time = 2 * SECOND;
 /// Footprints are dearer to take, so a run of any length has at most about this many.
@@ -26,10 +25,9 @@ pub fn measure(machine: &Machine) -> Result<()> {
         let at = (machine.now() + 1).next_multiple_of(INTERVAL);
         machine.sleep_until(at);
         machine.record_arrivals();
-        let (Some((busy, total)), Some(memory)) = (ticks(), memory_share()) else { continue };
-        if let Some((was_busy, was_total)) = earlier.replace((busy, total)) {
-            let processors = (busy - was_busy) / f64::max(total - was_total, 1.0);
-            machine.recorder.write(&Record::Gauge { at, processors, memory });
+        let (Some(now), Some(memory)) = (CoreTimes::now(), memory_share()) else { continue };
+        if let Some(cores) = earlier.replace(now).map(|earlier| now.since(earlier)) {
+            machine.recorder.write(&Record::Gauge { machine: machine.index, at, cores, memory });
         }
         let running = machine.running().clone();
         usage(machine, &running, at).inspect(|record| machine.recorder.write(record));
@@ -71,8 +69,13 @@ pub fn processor_ms(process_id: u32) -> Option<u64> {
 
 fn time_ms(process: &str, place: usize) -> Option<u64> {
     let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
-    let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(place).take(2);
+    let user_and_system = stat_fields(&stat)?.skip(place).take(2);
     user_and_system.map(|ticks| Some(ticks.parse::<u64>().ok()? * TICK_MS)).sum()
+}
+
+/// The fields of a process's or a thread's `stat` that follow its name.
+pub fn stat_fields(stat: &str) -> Option<impl Iterator<Item = &str>> {
+    Some(stat.rsplit_once(')')?.1.split_whitespace())
 }
 
 /// How many UDP datagrams all programs on the machine have sent.
@@ -81,20 +84,6 @@ fn datagrams_sent() -> Option<u64> {
     let mut rows = counters.lines().filter(|it| it.starts_with("Udp:")).map(str::split_whitespace);
     let mut columns = rows.next()?.zip(rows.next()?);
     columns.find(|&(name, _)| name == "OutDatagrams")?.1.parse().ok()
-}
-
-/// The time that the processors on which the peers may run have been busy, and their time in all.
-fn ticks() -> Option<(f64, f64)> {
-    let (stat, allowed) = (fs::read_to_string("/proc/stat").ok()?, sched_getaffinity(None).ok()?);
-    let rows = stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' '));
-    let (mut idle, mut total) = (0.0, 0.0);
-    for (_, row) in rows.filter(|(core, _)| core.parse().is_ok_and(|core| allowed.is_set(core))) {
-        let fields = row.split_whitespace().take(8).map(|field| field.parse().ok());
-        let fields: Vec<f64> = fields.collect::<Option<_>>()?;
-        idle += fields.get(3..5)?.iter().sum::<f64>();
-        total += fields.iter().sum::<f64>();
-    }
-    Some((total - idle, total))
 }
 
 fn memory_share() -> Option<f64> {

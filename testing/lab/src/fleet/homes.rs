@@ -35,9 +35,10 @@ impl Plan {
     pub(super) fn history(&self, dossier: usize) -> Result<(World, Cut)> {
         let shape = &self.cast.dossiers[dossier];
         let mut world = self.found(dossier)?;
-        let enrol = |&member: &Person| world.enrol(self.workload.secret(member));
-        let keys = Vec::from_iter(shape.members.iter().map(enrol));
-        for (&member, &key) in shape.members.iter().zip(&keys).skip(1) {
+        let absent = (self.workload.people..).take(shape.absent);
+        let members = shape.members.iter().copied().chain(absent);
+        let keys = Vec::from_iter(members.clone().map(|it| world.enrol(self.workload.secret(it))));
+        for (member, &key) in members.zip(&keys).skip(1) {
             let is_admin = self.removals_in(dossier).any(|(_, removal)| removal.by == member);
             world.grant(keys[0], key, if is_admin { Role::Admin } else { Role::Editor })?;
         }

@@ -16,7 +16,8 @@ use tideline_harness::{Memory, Process, process};
 use super::{
     Machine, Person, Phase, Record, SECOND, Time, gauge,
     plan::{character, numbers_in},
-    record::{DoomedWork, Settled},
+    record::{DoomedWork, Settled, SyncState},
+    spent::Sampler,
     watcher::{Replica, Watcher},
 };
 use crate::{attack::is_marked, world::DOCUMENT};
@@ -136,11 +137,13 @@ impl<'a> Laptop<'a> {
         let machine = self.machine;
         let person = self.person;
         let api = self.process.api().clone();
+        let sampler = Sampler::new(self.process.id());
         thread::scope(|scope| {
             for replica in replicas {
-                let watcher = Watcher::new(machine, &api, person, replica, stay.clone());
+                let watcher = Watcher::new(machine, &api, &sampler, person, replica, stay.clone());
                 scope.spawn(|| watcher.watch());
             }
+            scope.spawn(|| sampler.sample(machine));
             self.follow(Vec::from_iter(agenda.iter().copied().filter(|(at, _)| stay.contains(at))));
             machine.sleep_until(stay.end);
             machine.expect(person, self.check_alive());
@@ -218,7 +221,8 @@ impl<'a> Laptop<'a> {
             Err(_) if plan.is_doomed(self.person, replica.dossier) => return Ok(None),
             signed => signed?,
         };
-        Ok(Some(Record::Revoked { removal, shown: self.doomed_work(replica)? }))
+        let delay = self.machine.now().saturating_sub(plan.removals[removal].at);
+        Ok(Some(Record::Revoked { removal, delay, shown: self.doomed_work(replica)? }))
     }
 
     fn doomed_work(&self, replica: &Replica) -> Result<DoomedWork> {
@@ -253,7 +257,9 @@ impl<'a> Laptop<'a> {
             person: self.person,
             digest: is_member.then(|| digest.chars().take(DIGEST_DIGITS).collect()),
             operations: status["operations"].as_u64().unwrap_or_default(),
+            at: self.machine.now(),
             changed_at: replica.changed_at.load(Ordering::Relaxed),
+            state: SyncState::of(&status),
         }))
     }
 

@@ -7,6 +7,7 @@
 //! command takes up the plan again.
 
 mod adversary;
+mod cores;
 mod echo;
 mod gauge;
 mod histogram;
@@ -15,6 +16,7 @@ mod laptop;
 mod machine;
 mod plan;
 pub mod record;
+mod spent;
 mod timetable;
 mod watcher;
 mod workload;
@@ -27,12 +29,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+pub use cores::{CORE_STATES, CoreTimes};
 pub use histogram::Histogram;
 use machine::Machine;
 pub use plan::{AUTHOR_SKEW, DOSSIER_SKEW, Keystroke, Plan, Removal};
 pub use record::Record;
 use record::Recorder;
 use serde_json::json;
+pub use spent::Spent;
 use tideline_disk_faults::SlowSyncs;
 use tideline_harness::Sandbox;
 pub use timetable::{Phase, SECOND, Time, Timetable};

@@ -10,8 +10,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use super::{Histogram, Person, Phase, Time, Workload};
+use super::{CoreTimes, Histogram, Person, Phase, Spent, Time, Workload};
 
 /// One thing that was done or seen. Dossiers, edits and removals go by their numbers in the plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,15 +28,17 @@ pub enum Record {
     /// Edits that were typed in this second were shown to collaborators who were online.
     Arrivals { second: Time, delays: Histogram },
     /// One such arrival of a traced edit.
-    Arrival { dossier: usize, edit: usize, delay: Time },
-    /// A revocation was signed, and its author's peer showed this straight afterwards.
-    Revoked { removal: usize, shown: DoomedWork },
+    Arrival { dossier: usize, edit: usize, person: Person, delay: Time },
+    /// A laptop was closed, or the run ended, before these had come.
+    NeverCame(NeverCame),
+    /// A revocation was signed, this long after it was due, and its author's peer showed this straight afterwards.
+    Revoked { removal: usize, delay: Time, shown: DoomedWork },
     /// At the end, the founder's peer shows this. The digests extend that to the other members.
     Shown { dossier: usize, shown: DoomedWork },
     /// A peer that was online no longer lists the removed person as a member.
-    Enforced { removal: usize, delay: Time },
-    /// A replica on a laptop that was opened `at` shows all that was typed before then.
-    CaughtUp { person: Person, at: Time, delay: Time },
+    Enforced { removal: usize, person: Person, delay: Time },
+    /// A replica shows all that was typed before its laptop was opened.
+    CaughtUp(CaughtUp),
     /// What a replica's present partners have sent it.
     Copies { phase: Phase, person: Person, new: u64, duplicates: u64 },
     /// A replica at the end of a quiet phase.
@@ -47,8 +50,8 @@ pub enum Record {
     Cost { person: Person, at: Time, processor_ms: u64, resident_bytes: u64, sent_bytes: u64 },
     /// An adversary has finished.
     Attacked { delivered_items: u64, sent_bytes: u64 },
-    /// The shares of a machine's processors and memory that are in use.
-    Gauge { at: Time, processors: f64, memory: f64 },
+    /// What a machine's processors have done since the last such record, and the share of its memory in use.
+    Gauge { machine: usize, at: Time, cores: CoreTimes, memory: f64 },
     /// The processor time that all of a machine's honest peers have used so far, how many of them are
     /// running, and how many datagrams the machine has sent.
     Usage { machine: usize, at: Time, peers: usize, processor_ms: u64, datagrams: u64 },
@@ -60,6 +63,42 @@ pub enum Record {
     Rejoined { at: Time },
     /// A machine finished.
     Ended { machine: usize },
+}
+
+/// How a replica caught up. The delays count from when its laptop was opened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CaughtUp {
+    /// Whose it is.
+    pub person: Person,
+    /// Of which dossier.
+    pub dossier: usize,
+    /// When the laptop was opened.
+    pub at: Time,
+    /// Until its peer's API answered.
+    pub ready: Time,
+    /// Until the text that it already held had been read.
+    pub loaded: Time,
+    /// Until it had caught up.
+    pub delay: Time,
+    /// What the whole peer had done by then.
+    pub spent: Spent,
+    /// Whether the laptop was closed before it had, which makes `delay` the least that it took.
+    pub was_closed_first: bool,
+}
+
+/// What a replica was owed, and still lacked at the end of a stay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NeverCame {
+    /// Whose it is.
+    pub person: Person,
+    /// Of which dossier.
+    pub dossier: usize,
+    /// When the stay ended.
+    pub at: Time,
+    /// The edits that it never showed.
+    pub edits: Vec<usize>,
+    /// The removals that it never enforced.
+    pub removals: Vec<usize>,
 }
 
 /// What one peer takes of its machine.
@@ -97,8 +136,56 @@ pub struct Settled {
     pub digest: Option<String>,
     /// How many operations it holds.
     pub operations: u64,
+    /// When it answered. If that is after the phase, the next one's edits may be in its digest.
+    pub at: Time,
     /// When it last changed.
     pub changed_at: Time,
+    /// How its syncing stands. No machine knows the others' digests, so all record this.
+    pub state: SyncState,
+}
+
+/// The part of a replica's `status` that may say why it differs from the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncState {
+    /// How many partners are in each state.
+    pub partners: BTreeMap<String, usize>,
+    /// The most that one of them is not known to hold.
+    pub most_lacked: u64,
+    /// The most that one of them has yet to send.
+    pub most_expected: u64,
+    /// How many operations wait for an ancestor.
+    pub held: u64,
+    /// Whether some partner is sent nothing until a hub has been heard.
+    pub awaits_hubs: bool,
+    /// Whether it is connected to each of its hubs.
+    pub hubs: Vec<bool>,
+    /// What it says is amiss, with partners, hubs or itself.
+    pub problems: BTreeSet<String>,
+}
+
+impl SyncState {
+    /// Takes it from a reply to `status`.
+    pub fn of(status: &Value) -> Self {
+        let all = |list: &str| status[list].as_array().into_iter().flatten();
+        let most = |field| all("peers").filter_map(|it| it[field].as_u64()).max().unwrap_or(0);
+        let mut partners = BTreeMap::new();
+        for state in all("peers").filter_map(|it| it["state"].as_str()) {
+            *partners.entry(state.to_owned()).or_default() += 1;
+        }
+        let problems = (all("peers").map(|it| &it["stuck"]))
+            .chain(all("hubs").map(|it| &it["problem"]))
+            .chain(all("caveats"))
+            .chain([&status["awaited"]]);
+        Self {
+            partners,
+            most_lacked: most("lacks"),
+            most_expected: most("expected"),
+            held: status["held"].as_u64().unwrap_or(0),
+            awaits_hubs: status["awaits_hubs"] == true,
+            hubs: all("hubs").map(|it| it["connected"] == true).collect(),
+            problems: problems.filter_map(|it| Some(it.as_str()?.to_owned())).collect(),
+        }
+    }
 }
 
 /// One machine's file of records.

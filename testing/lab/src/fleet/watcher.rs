@@ -12,12 +12,17 @@ use serde::Deserialize;
 use serde_json::Value;
 use tideline_harness::Api;
 
-use super::{Keystroke, Machine, Person, Phase, Record, SECOND, Time, plan::numbers_in};
+use super::{
+    Keystroke, Machine, Person, Phase, Record, SECOND, Time,
+    plan::numbers_in,
+    record::{CaughtUp, NeverCame},
+    spent::Sampler,
+};
 use crate::world::DOCUMENT;
 
 /// A laptop counts as online once it has been open for as long as catching up should take.
 const CATCH_UP: Time = 2 * SECOND;
-/// What has not come when a laptop closes counts as that late, unless it is younger than this.
+/// What has not come when a laptop closes never came, unless it is younger than this.
 const IN_FLIGHT: Time = SECOND;
 const RECONNECT: Time = SECOND / 10;
 
@@ -53,6 +58,7 @@ struct Insertion {
 pub(super) struct Watcher<'a> {
     machine: &'a Machine,
     api: &'a Api,
+    sampler: &'a Sampler,
     person: Person,
     replica: &'a Replica,
     stay: Range<Time>,
@@ -62,12 +68,16 @@ pub(super) struct Watcher<'a> {
     /// The removals that have not been enforced.
     unenforced: Vec<usize>,
     is_caught_up: bool,
+    /// When the peer's API first answered, and when it first gave the text.
+    ready_at: Time,
+    loaded_at: Option<Time>,
 }
 
 impl<'a> Watcher<'a> {
     pub fn new(
         machine: &'a Machine,
         api: &'a Api,
+        sampler: &'a Sampler,
         person: Person,
         replica: &'a Replica,
         stay: Range<Time>,
@@ -75,6 +85,9 @@ impl<'a> Watcher<'a> {
         let (plan, dossier) = (&machine.plan, replica.dossier);
         // Whoever is removed is owed nothing more.
         let is_owed = !plan.is_doomed(person, dossier);
+        if is_owed {
+            sampler.expect_one();
+        }
         let edits = if is_owed { &plan.keystrokes[dossier][..] } else { &[] };
         let removals = plan.removals_in(dossier).filter(|(_, removal)| {
             let is_concerned = match plan.timetable.phase_at(removal.at) {
@@ -88,8 +101,11 @@ impl<'a> Watcher<'a> {
             unenforced: removals.map(|(number, _)| number).collect(),
             awaited: (0..edits.len()).filter(|&number| edits[number].is_timed).collect(),
             is_caught_up: !is_owed,
+            ready_at: machine.now(),
+            loaded_at: None,
             machine,
             api,
+            sampler,
             person,
             replica,
             stay,
@@ -119,6 +135,7 @@ impl<'a> Watcher<'a> {
                 "watching" => {
                     notice.text.push(Insertion { insert: self.replica.text(self.api)? });
                     notice.permissions = true;
+                    self.loaded_at.get_or_insert(self.machine.now());
                 }
                 "updated" => {}
                 _ => continue,
@@ -138,7 +155,8 @@ impl<'a> Watcher<'a> {
         let (plan, dossier) = (&self.machine.plan, self.replica.dossier);
         let shape = &plan.cast.dossiers[dossier];
         let settings = plan.workload.hubs_of(dossier).count();
-        let has_history = notice.operations > shape.operations + shape.members.len() + settings;
+        let grants = shape.members.len() + shape.absent;
+        let has_history = notice.operations > shape.operations + grants + settings;
         if has_history
             && self.awaited.first().is_none_or(|&it| self.edits[it].at >= self.stay.start)
         {
@@ -166,39 +184,57 @@ impl<'a> Watcher<'a> {
         Ok(())
     }
 
-    /// Counts whatever never came as having taken until now, which is the least that it took.
+    /// Records whatever never came.
     fn give_up(mut self) {
-        let end = self.stay.end;
-        let is_overdue = |at: Time| at + IN_FLIGHT < end;
-        let edits = self.awaited.iter().filter(|&&number| is_overdue(self.edits[number].at));
-        edits.for_each(|&number| self.arrived(number, end));
-        let removals = &self.machine.plan.removals;
-        let removals = self.unenforced.iter().filter(|&&number| is_overdue(removals[number].at));
-        removals.for_each(|&number| self.enforced(number, end));
-        self.caught_up(end);
+        let (person, dossier, at) = (self.person, self.replica.dossier, self.stay.end);
+        let is_overdue = |due: Time| due + IN_FLIGHT < at;
+        let mut edits = Vec::from_iter(self.awaited.iter().copied());
+        edits.retain(|&it| self.is_timed_here(it) && is_overdue(self.edits[it].at));
+        let mut removals = std::mem::take(&mut self.unenforced);
+        removals.retain(|&it| is_overdue(self.machine.plan.removals[it].at));
+        if !(edits.is_empty() && removals.is_empty()) {
+            let lack = NeverCame { person, dossier, at, edits, removals };
+            self.machine.recorder.write(&Record::NeverCame(lack));
+        }
+        self.caught_up(at);
+    }
+
+    /// Whether a colleague typed an edit while this laptop was online.
+    fn is_timed_here(&self, edit: usize) -> bool {
+        let Keystroke { at, author, .. } = self.edits[edit];
+        at >= self.stay.start + CATCH_UP && author != self.person
     }
 
     fn arrived(&self, edit: usize, now: Time) {
-        let Keystroke { at, author, is_traced, .. } = self.edits[edit];
-        if at >= self.stay.start + CATCH_UP && author != self.person {
-            let (dossier, delay) = (self.replica.dossier, now.saturating_sub(at));
+        let Keystroke { at, is_traced, .. } = self.edits[edit];
+        if self.is_timed_here(edit) {
+            let (dossier, person) = (self.replica.dossier, self.person);
+            let delay = now.saturating_sub(at);
             self.machine.count_arrival(at, delay);
             if is_traced {
-                self.machine.recorder.write(&Record::Arrival { dossier, edit, delay });
+                self.machine.recorder.write(&Record::Arrival { dossier, edit, person, delay });
             }
         }
     }
 
     fn enforced(&self, removal: usize, now: Time) {
         let delay = now.saturating_sub(self.machine.plan.removals[removal].at);
-        self.machine.recorder.write(&Record::Enforced { removal, delay });
+        self.machine.recorder.write(&Record::Enforced { removal, person: self.person, delay });
     }
 
     fn caught_up(&mut self, now: Time) {
         if !std::mem::replace(&mut self.is_caught_up, true) {
             let (person, at) = (self.person, self.stay.start);
-            let delay = now.saturating_sub(at);
-            self.machine.recorder.write(&Record::CaughtUp { person, at, delay });
+            self.machine.recorder.write(&Record::CaughtUp(CaughtUp {
+                person,
+                dossier: self.replica.dossier,
+                at,
+                ready: self.ready_at.saturating_sub(at),
+                loaded: self.loaded_at.unwrap_or(now).saturating_sub(at),
+                delay: now.saturating_sub(at),
+                spent: self.sampler.finish_one(),
+                was_closed_first: now >= self.stay.end,
+            }));
         }
     }
 }

@@ -48,6 +48,10 @@ pub struct Workload {
     /// The collaborators of a full dossier
     #[arg(long, default_value_t = 300)]
     pub collaborators: usize,
+    /// Further members of a full dossier, who wrote its history with the others and stay away
+    #[arg(long, default_value_t = 0)]
+    #[serde(default)]
+    pub absent: usize,
     /// The operations of a full dossier
     #[arg(long, default_value_t = 2_000_000)]
     pub operations: usize,
@@ -81,6 +85,8 @@ pub struct Shape {
     pub members: Vec<Person>,
     /// The edits in its history.
     pub operations: usize,
+    /// How many more members it has, who have no peer.
+    pub absent: usize,
 }
 
 /// Who is in which dossier.
@@ -143,10 +149,11 @@ impl Workload {
             let mut members = Vec::from_iter(members);
             members.shuffle(random);
             members.sort_by_key(|member| adversaries.contains(member));
-            Shape { members, operations: self.size(rank).1 }
+            let absent = if rank < self.full { self.absent } else { 0 };
+            Shape { members, operations: self.size(rank).1, absent }
         }));
         let operations = YARDSTICK_OPERATIONS.min(self.operations);
-        dossiers.push(Shape { members: (0..self.yardstick).collect(), operations });
+        dossiers.push(Shape { members: (0..self.yardstick).collect(), operations, absent: 0 });
         let mut dossiers_of = vec![Vec::new(); self.people];
         for (rank, shape) in dossiers.iter().enumerate() {
             shape.members.iter().for_each(|&member| dossiers_of[member].push(rank));

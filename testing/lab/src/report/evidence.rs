@@ -1,6 +1,7 @@
 //! All the machines' records, and the delays that follow from them.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     path::PathBuf,
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::fleet::{
     Histogram, Person, Phase, Plan, Record, SECOND, Time,
-    record::{self, Footprint, Settled},
+    record::{self, CaughtUp, Footprint, Settled},
 };
 
 /// The records that match a pattern, each turned into a value.
@@ -62,14 +63,21 @@ pub struct Evidence {
     pub acknowledged: BTreeSet<(usize, usize)>,
     /// Until an edit was acknowledged.
     pub saves: Delays,
-    /// Until a traced edit had reached every collaborator who was online.
+    /// Until a traced edit had reached every collaborator who was online. Where it never came, that is the
+    /// time until the laptop closed or the run ended, which is the least that it took.
     pub spreads: Delays,
     /// The same, counted from when it was saved and not from when it was due to be typed.
     pub spreads_since_saved: Delays,
     /// Until they all enforced a revocation.
     pub removals: Delays,
+    /// That least time for each edit and laptop to which it never came,
+    pub missed_edits: Delays,
+    /// and for each such removal.
+    pub missed_removals: Delays,
     /// Until a laptop had caught up in all its dossiers.
     pub catch_ups: Delays,
+    /// The slowest replica of each laptop, each time that it was opened.
+    pub returns: Vec<CaughtUp>,
 }
 
 impl Evidence {
@@ -93,6 +101,10 @@ impl Evidence {
             let keystroke = plan.keystrokes.get(dossier).and_then(|edits| edits.get(edit));
             Ok::<_, anyhow::Error>((keystroke.context(OTHER_PLAN)?.at, (dossier, edit)))
         };
+        let revoked = |removal: usize| {
+            Ok::<_, anyhow::Error>((plan.removals.get(removal).context(OTHER_PLAN)?.at, removal))
+        };
+        let (mut missed_edits, mut missed_removals) = (vec![], vec![]);
         let mut saves = vec![];
         let mut spreads = vec![];
         let mut removals = vec![];
@@ -103,17 +115,31 @@ impl Evidence {
                 Record::Arrivals { second, delays } => {
                     arrivals.entry(second).or_default().merge(&delays);
                 }
-                Record::Arrival { dossier, edit, delay } => {
+                Record::Arrival { dossier, edit, delay, .. } => {
                     spreads.push((typed(dossier, edit)?, delay));
                 }
                 Record::Saved { dossier, edit, delay, .. } => {
                     saves.push((typed(dossier, edit)?, delay));
                 }
-                Record::Enforced { removal, delay } => {
-                    let at = plan.removals.get(removal).context(OTHER_PLAN)?.at;
-                    removals.push(((at, removal), delay));
+                Record::Enforced { removal, delay, .. } => {
+                    removals.push((revoked(removal)?, delay))
                 }
-                Record::CaughtUp { person, at, delay } => catch_ups.push(((at, person), delay)),
+                Record::NeverCame(lack) => {
+                    for &edit in &lack.edits {
+                        let (at, which) = typed(lack.dossier, edit)?;
+                        missed_edits.push((at, lack.at - at));
+                        if plan.keystrokes[lack.dossier][edit].is_traced {
+                            spreads.push(((at, which), lack.at - at));
+                        }
+                    }
+                    for &removal in &lack.removals {
+                        let (at, which) = revoked(removal)?;
+                        missed_removals.push((at, lack.at - at));
+                        removals.push(((at, which), lack.at - at));
+                    }
+                    others.push(Record::NeverCame(lack));
+                }
+                Record::CaughtUp(replica) => catch_ups.push(replica),
                 other => others.push(other),
             }
         }
@@ -121,6 +147,8 @@ impl Evidence {
         let since_saved = spreads.iter().filter_map(|&(edit, delay)| {
             Some((edit, delay.saturating_sub(*saved_after.get(&edit)?)))
         });
+        catch_ups.sort_by_key(|it| (it.at, it.person, Reverse(it.delay)));
+        catch_ups.dedup_by_key(|it| (it.at, it.person));
         Ok(Self {
             spreads_since_saved: Delays::slowest(since_saved),
             plan,
@@ -130,7 +158,10 @@ impl Evidence {
             saves: Delays::slowest(saves.into_iter()),
             spreads: Delays::slowest(spreads.into_iter()),
             removals: Delays::slowest(removals.into_iter()),
-            catch_ups: Delays::slowest(catch_ups.into_iter()),
+            missed_edits: Delays(missed_edits),
+            missed_removals: Delays(missed_removals),
+            catch_ups: Delays(catch_ups.iter().map(|it| (it.at, it.delay)).collect()),
+            returns: catch_ups,
         })
     }
 
@@ -155,6 +186,20 @@ impl Evidence {
         }
         digests.retain(|_, digests| digests.iter().any(|digest| *digest != digests[0]));
         digests.into_keys().collect()
+    }
+
+    /// The replicas that then had another digest than the commonest of their dossier.
+    pub fn differing(&self, phase: Phase) -> Vec<&Settled> {
+        let mut replicas = self.settled(phase);
+        replicas.retain(|it| it.digest.is_some());
+        replicas.sort_by_key(|it| (it.dossier, &it.digest));
+        let mut differing = Vec::new();
+        for dossier in replicas.chunk_by(|one, next| one.dossier == next.dossier) {
+            let mut camps = Vec::from_iter(dossier.chunk_by(|one, next| one.digest == next.digest));
+            camps.sort_by_key(|it| Reverse(it.len()));
+            differing.extend(camps[1..].concat());
+        }
+        differing
     }
 
     /// When the first machine found the split healed, if there was one.
@@ -210,7 +255,7 @@ impl Evidence {
     /// The percentages of processors and of memory that machines were using during a span.
     pub fn load(&self, span: &Range<Time>) -> (Histogram, Histogram) {
         let gauges = Vec::from_iter(matching!(self,
-            Record::Gauge { at, processors, memory } if span.contains(at) => [processors, memory]));
+            Record::Gauge { at, cores, memory, .. } if span.contains(at) => [cores.busy(), *memory]));
         let percent = |which: usize| gauges.iter().map(|it| (it[which] * 100.0) as u32).collect();
         (percent(0), percent(1))
     }

@@ -1,11 +1,17 @@
 //! What was run, and what was measured in each phase.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
-use super::evidence::{Evidence, matching};
-use crate::fleet::{Histogram, Phase, Record, SECOND};
+use super::{
+    evidence::{Evidence, matching},
+    waits,
+};
+use crate::fleet::{Histogram, Phase, Record, SECOND, record::Settled};
+
+/// The most replicas whose state is shown for one phase.
+const EXAMPLES: usize = 12;
 
 /// The size of the fleet, as it was counted at the end.
 pub fn of_fleet(evidence: &Evidence) -> Value {
@@ -27,6 +33,8 @@ pub fn of_fleet(evidence: &Evidence) -> Value {
         "revocations": plan.removals.len(),
         "adversaries": attacks.len(),
         "hostile_items": attacks.iter().sum::<u64>(),
+        "replicas_that_lacked_something_at_the_end":
+            matching!(evidence, Record::NeverCame(it) if it.at >= plan.timetable.audit() => ()).count(),
         "yardstick": yardstick(evidence),
     })
 }
@@ -45,21 +53,44 @@ pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
         "reached_all": spread(&evidence.spreads.during(&span)),
         "reached_all_since_saved": spread(&evidence.spreads_since_saved.during(&span)),
         "enforced_by_all": spread(&evidence.removals.during(&span)),
+        "never_came": {
+            "edits": spread(&evidence.missed_edits.during(&span)),
+            "removals": spread(&evidence.missed_removals.during(&span)),
+        },
+        "differing": differing(evidence, phase),
         "caught_up": spread(&evidence.catch_ups.during(&span)),
+        "returns": waits::of_returns(evidence, &span),
         "copies": evidence.copies(phase),
         "copies_in_step": evidence.copies_in_step(phase),
         "processor_ms_a_delivery": usage.processor_ms / arrivals.total() as f64,
         "percent_of_a_core_a_peer": usage.processor_ms / usage.peer_seconds / 10.0,
         "datagrams_a_second_a_peer": usage.datagrams / usage.peer_seconds,
         "processors": spread(&processors),
+        "cores": waits::of_cores(evidence, &span),
         "memory": spread(&memory),
         "network": network(evidence, phase),
     })
 }
 
+/// The replicas that were out of step at the end of a quiet phase.
+fn differing(evidence: &Evidence, phase: Phase) -> Option<Value> {
+    let replicas = Some(evidence.differing(phase)).filter(|it| !it.is_empty())?;
+    let end = evidence.plan.timetable.span(phase).end;
+    let (late, in_time): (Vec<_>, Vec<_>) = replicas.iter().partition(|it| it.at > end);
+    let dossiers = BTreeSet::from_iter(in_time.iter().map(|it: &&Settled| it.dossier));
+    Some(json!({
+        "answered_after_the_phase": late.len(),
+        "dossiers_of_the_others": dossiers.len(),
+        "dossiers": evidence.forked(phase).len(),
+        "replicas": replicas.len(),
+        "awaiting_hubs": replicas.iter().filter(|it| it.state.awaits_hubs).count(),
+        "examples": Vec::from_iter(replicas.iter().step_by(replicas.len().div_ceil(EXAMPLES))),
+    }))
+}
+
 fn spread(values: &Histogram) -> Option<Value> {
-    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| values.quantile(share));
-    Some(json!({"count": values.total(), "p50": p50?, "p99": p99, "max": max}))
+    let [p50, p90, p99, max] = [0.5, 0.9, 0.99, 1.0].map(|share| values.quantile(share));
+    Some(json!({"count": values.total(), "p50": p50?, "p90": p90, "p99": p99, "max": max}))
 }
 
 fn network(evidence: &Evidence, during: Phase) -> Value {

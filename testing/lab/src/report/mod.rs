@@ -10,6 +10,7 @@ mod promises;
 mod removals;
 mod targets;
 mod verdict;
+mod waits;
 
 use std::path::PathBuf;
 

@@ -69,7 +69,7 @@ pub fn rightly_hidden(evidence: &Evidence) -> Verdict {
 /// appointed the members one after another, so the senior is whoever is listed first.
 fn standing_revocations(evidence: &Evidence) -> BTreeMap<(usize, Person), &DoomedWork> {
     let plan = &evidence.plan;
-    let signed = matching!(evidence, Record::Revoked { removal, shown } => (*removal, shown));
+    let signed = matching!(evidence, Record::Revoked { removal, shown, .. } => (*removal, shown));
     let signed = BTreeMap::from_iter(signed);
     let standing = plan.removals.iter().enumerate().filter_map(|(number, removal)| {
         let members = &plan.cast.dossiers[removal.dossier].members;

@@ -27,6 +27,7 @@
 mod acts;
 mod bulk;
 mod export;
+mod filing;
 mod notes;
 mod page;
 mod pick;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use tideline_core::Role;
 use tideline_mail_sim::{Office, junk, key, seed};
-use tideline_mailbox::{Bookmark, Sealer, Step, Visit, wire::MailboxId};
+use tideline_mailbox::{Bookmark, Duty, Sealer, Step, Visit, wire::MailboxId};
 
 fn has_news(office: &Office, name: &str) -> Result<bool> {
     let person = &office.people[name];
@@ -97,7 +97,7 @@ fn no_alarm_is_trusted_until_the_hub_has_been_told_of_a_new_admin() -> Result<()
 fn a_removal_that_is_left_during_a_long_wait_is_heard_before_anything_is_sealed() -> Result<()> {
     let mut office = Office::of_editors(&["ben", "mal"])?;
     office.write("ben", "Secret. ")?;
-    let (mut visit, mut now) = (Visit::new(true), 0);
+    let (mut visit, mut now) = (Visit::new(Duty::All), 0);
     let mut sealer = Sealer::new(seed("ben"), office.dossier);
     loop {
         let (now_s, ben) = (office.now_s, office.person("ben")?);
@@ -132,7 +132,7 @@ fn a_page_that_may_bring_a_removal_is_short_though_much_is_waiting() -> Result<(
     }
     office.remove("ann", "mal")?;
     office.visits(&["ann"])?;
-    let (mut visit, before) = (Visit::new(true), office.hub.replied_bytes);
+    let (mut visit, before) = (Visit::new(Duty::All), office.hub.replied_bytes);
     let mut sealer = Sealer::new(seed("ben"), office.dossier);
     while !visit.has_heard_removals() {
         let (now_s, ben) = (office.now_s, office.person("ben")?);

@@ -153,7 +153,7 @@ fn new_keys_take_no_more_than_a_quarter_of_a_hub_from_old_ones() -> Result<()> {
     for nth in 0..10_000 {
         store.answer(at("mal", 66), &junk(made_up(nth), &[], 0, false), 9 * DAY_S);
     }
-    let fetch = Request::Fetch { mailbox, serials: vec![1, 5] };
+    let fetch = Request::Fetch { mailbox, serials: vec![1, 5], hashes: Vec::new() };
     let Reply::Bodies(bodies) = store.answer(key("ben"), &fetch, 9 * DAY_S) else { panic!() };
     let sizes = Vec::from_iter(bodies.iter().map(Vec::len));
     assert_eq!(sizes, [1_000_000; 2], "Ann held five eighths of the hub");

@@ -41,7 +41,8 @@ fn caller(name: &str, network: u8) -> Caller {
 }
 
 fn body_size(store: &mut Store, caller: &str, serial: u32) -> usize {
-    let request = Request::Fetch { mailbox: MailboxId([1; 32]), serials: vec![serial] };
+    let request =
+        Request::Fetch { mailbox: MailboxId([1; 32]), serials: vec![serial], hashes: Vec::new() };
     match store.answer(key(caller), &request, 0) {
         Reply::Bodies(bodies) => bodies[0].len(),
         other => panic!("{other:?}"),

@@ -1,6 +1,8 @@
 //! Real replicas visiting a hub's real store, with no network and on a clock of their own.
 
 mod alarms;
+mod backlog;
+mod crowds;
 mod damaged;
 mod delivery;
 mod gaps;
@@ -12,6 +14,7 @@ mod overtaking;
 mod removals;
 mod rot;
 mod secrecy;
+mod shelf;
 mod shelter;
 mod slips;
 mod spared;
@@ -28,3 +31,4 @@ const SLIP_DAYS: u32 = 401;
 fn noise(letters: usize) -> String {
     rand::rng().sample_iter(Alphanumeric).take(letters).map(char::from).collect()
 }
+mod word;

@@ -2,13 +2,13 @@
 
 use anyhow::{Result, bail};
 use tideline_mail_sim::{Office, key, seed};
-use tideline_mailbox::{Request, Sealer, Step, Visit};
+use tideline_mailbox::{Duty, Request, Sealer, Step, Visit};
 
 use crate::noise;
 
 /// Has someone visit, and shut their laptop as the first long download begins.
 fn visit_until_a_fetch(office: &mut Office, name: &str) -> Result<()> {
-    let (mut visit, mut sealer) = (Visit::new(false), Sealer::new(seed(name), office.dossier));
+    let (mut visit, mut sealer) = (Visit::new(Duty::Own), Sealer::new(seed(name), office.dossier));
     let now_s = office.now_s;
     for round in 0..=u8::MAX {
         let person = office.person(name)?;

@@ -83,6 +83,30 @@ fn a_removal_that_was_left_only_as_word_is_awaited_too() -> Result<()> {
 }
 
 #[test]
+fn whoever_finds_word_of_a_removal_gone_sends_nothing_until_a_colleague_brings_it() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "cy", "dee"])?;
+    office.hub.store = Store::open(None, 2_000_000)?;
+    office.visits(&["ann", "ben", "cy", "dee", "ann", "ben", "cy"])?;
+    for nth in 0..100 {
+        let request = junk(MailboxId([nth; 32]), &[], 0, true);
+        office.hub.store.answer(key(&format!("puppet {nth}")), &request, office.now_s);
+    }
+    office.remove("ann", "dee")?;
+    office.tell("ann", "cy")?;
+    office.visits(&["cy"])?;
+    office.days_pass(31);
+    office.write("ben", "Secret. ")?;
+    office.visits(&["ben", "dee"])?;
+    office.restart("ben")?;
+    office.visits(&["ben", "dee", "ben", "dee"])?;
+    assert!(!office.knows_of_removal("ben", "dee") && !office.says_all_is_left("ben"));
+    assert!(!office.text("dee").contains("Secret"));
+    office.visits(&["ann", "ben", "ann", "dee"])?;
+    assert!(office.text("ann").contains("Secret") && !office.text("dee").contains("Secret"));
+    Ok(())
+}
+
+#[test]
 fn what_no_slip_names_is_a_gap_until_someone_answers() -> Result<()> {
     for is_spoilt in [false, true] {
         let mut office = after_expiry()?;

@@ -63,10 +63,11 @@ impl Story {
             8 => self.destroy(who, Home::default()).map(|()| "gets an empty disk")?,
             9..11 => {
                 let mut home = self.laptop(who)?.home();
-                if day == Day::OfKeptProofs {
+                if matches!(day, Day::OfKeptProofs | Day::OfKeptSpares) {
                     let mut proofs = tideline_sync::Proofs::default();
-                    proofs.update(self.laptop(who)?.dossier().permissions());
-                    home.proofs = proofs.encoder()();
+                    proofs.update(&self.laptop(who)?.replica);
+                    let [whole, short] = proofs.encoder()();
+                    home.proofs = if day == Day::OfKeptSpares { whole } else { short };
                 }
                 home.disk.damage(usize::from(block) % disk.blocks().max(1));
                 let before = self.laptop(who)?.dossier().clone();

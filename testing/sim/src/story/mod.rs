@@ -50,8 +50,10 @@ pub enum Day {
     OfCharters,
     /// As an ordinary one, but a home that is restored from a backup notices that it is a copy.
     OfNoticedRestores,
-    /// As an ordinary one, but a disk that loses a block keeps its proofs of removals.
+    /// As an ordinary one, but a disk that loses a block keeps its proofs of removals, without their spares.
     OfKeptProofs,
+    /// The same, but it keeps the spares too, from which a removal is applied again.
+    OfKeptSpares,
 }
 
 /// What a story came to.

@@ -31,7 +31,7 @@ pub(crate) fn tells_outsiders_nothing_new(
         return Ok(());
     }
     match message {
-        Message::Got(_) | Message::GotTips(..) | Message::Presence(_) => {
+        Message::Got(_) | Message::GotTips(..) | Message::Found(..) | Message::Presence(_) => {
             bail!("the outsider {to:?} was sent {message:?}")
         }
         Message::Pack { .. } | Message::NoticesWithBare(..) => {

@@ -11,6 +11,7 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use tideline_api::Document;
 use tideline_core::appearance::composed;
+use tideline_platform::names::{acceptable, folded};
 
 use crate::unseen::is_deceptive;
 
@@ -30,7 +31,7 @@ fn files_for<'a>(documents: impl Iterator<Item = &'a Document>) -> Vec<PathBuf> 
         let plain = Vec::from_iter(stem.split('/').map(harmless_component)).join("/");
         let (mut path, mut attempt) = (plain.clone(), 0);
         while path != document.name && names.contains(&composed(&path))
-            || !taken.insert(composed(&path.to_lowercase()))
+            || !taken.insert(composed(&folded(&path)))
         {
             attempt += 1;
             let number = if attempt > 1 { format!(" {attempt}") } else { String::new() };
@@ -47,5 +48,5 @@ fn harmless_component(name: &str) -> String {
     let prefix = if name.is_empty() || name.starts_with('.') { "_" } else { "" };
     // A folder must not take the name of a file.
     let suffix = if name.ends_with(EXTENSION) { "_" } else { "" };
-    format!("{prefix}{name}{suffix}")
+    acceptable(format!("{prefix}{name}{suffix}"))
 }

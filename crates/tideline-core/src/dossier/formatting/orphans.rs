@@ -20,6 +20,8 @@ pub struct Orphans<'a> {
     pub style: Option<&'a str>,
     /// The style of the words that follow them in the line, if those began a paragraph.
     pub style_of_rest: Option<&'a str>,
+    /// Whether they came as a line of their own, which nobody has deleted. Only their place is then in doubt.
+    pub are_owed: bool,
     /// Whether they are a whole line, perhaps a blank one, that nobody meant to leave.
     pub is_line: bool,
     /// If that is a blank first line, and new lines follow it: the position at which the last of those runs

@@ -12,7 +12,7 @@ use super::{
     Span, Spans,
     boundary::{Boundary, Slots},
 };
-use crate::{Attribute, Char, Dossier, Key, Op, graph::BranchId, limits};
+use crate::{Attribute, Char, Dossier, Key, Op, limits};
 
 /// Characters whose formatting is in dispute.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,8 +33,11 @@ impl RivalFormats<'_> {
     }
 }
 
-/// The ranks of the formats that cover a character, by author and branch.
-type Open = BTreeMap<Key, BTreeMap<BranchId, BTreeSet<usize>>>;
+/// The ranks of the formats that cover a character, by author and [chain](Lineage::chains).
+type Open = BTreeMap<Key, BTreeMap<usize, BTreeSet<usize>>>;
+
+/// A format is tried at the end of so many of its author's chains, before it begins another.
+const CHAINS_TRIED: usize = 4;
 
 /// The formats of one attribute in one document, by rank.
 struct Lineage<'a> {
@@ -98,15 +101,15 @@ impl<'a> Lineage<'a> {
         let mut edges = Vec::from_iter(boundaries.iter().map(edge));
         edges.sort_unstable();
 
-        let mut open = Open::new();
+        let (chains, mut open) = (self.chains(), Open::new());
         for (&(start, rank), &(end, _)) in edges.iter().zip(edges.iter().skip(1)) {
-            let op = self.formats[rank];
-            let (author, branch) = (dossier.graph.author(op), dossier.graph.position(op).0);
-            let branches = open.entry(author).or_default();
-            let own = branches.entry(branch).or_default();
+            let (author, chain) = (dossier.graph.author(self.formats[rank]), chains[rank]);
+            let own_chains = open.entry(author).or_default();
+            let own = own_chains.entry(chain).or_default();
             if !own.remove(&rank) {
                 own.insert(rank);
-            } else if own.is_empty() && branches.remove(&branch).is_some() && branches.is_empty() {
+            } else if own.is_empty() && own_chains.remove(&chain).is_some() && own_chains.is_empty()
+            {
                 open.remove(&author);
             }
             let values = if start < end { self.values(&open) } else { Vec::new() };
@@ -120,12 +123,28 @@ impl<'a> Lineage<'a> {
         }
     }
 
+    /// For each format, the highest rank in its chain: some formats by one author, each of which had seen
+    /// the next. Branches would not do, since replicas cut a log into those as it arrives.
+    fn chains(&self) -> Vec<usize> {
+        let mut chains = Vec::from_iter(0..self.formats.len());
+        // The lowest format so far of each of an author's chains, in the order of their last use.
+        let mut all_ends = BTreeMap::<Key, Vec<usize>>::new();
+        for (rank, &op) in self.formats.iter().enumerate().rev() {
+            let ends = all_ends.entry(self.dossier.graph.author(op)).or_default();
+            if let Some(place) = ends.iter().position(|&end| self.had_seen(end, rank)) {
+                chains[rank] = chains[ends.remove(place)];
+            }
+            ends.truncate(CHAINS_TRIED - 1);
+            ends.insert(0, rank);
+        }
+        chains
+    }
+
     /// The values of those of some formats that none of the others had seen, the foremost first.
     fn values(&self, open: &Open) -> Vec<(&'a str, Vec<Key>)> {
-        // On one branch of a log, a later format has seen the earlier ones.
-        let branches =
-            open.values().flat_map(|it| it.values().rev().take(limits::FORMATS_COMPARED));
-        let latest = branches.flat_map(|it| it.iter().rev().take(limits::FORMATS_COMPARED));
+        // No record can name more of one author's forks than this.
+        let chains = open.values().flat_map(|it| it.values().rev().take(limits::SEEN_LINKS));
+        let latest = chains.filter_map(BTreeSet::last);
         let value_of = |rank: usize| self.dossier.value_of(self.formats[rank]);
         let mut heads = Vec::new();
         for &rank in BTreeSet::from_iter(latest).into_iter().rev() {

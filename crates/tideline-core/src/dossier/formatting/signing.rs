@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use super::Spans;
-use crate::{
-    Attribute, Author, Change, Char, Edit, Format, Growth, Malformed, Op, Refusal, graph::Effect,
-};
+use crate::{Attribute, Author, Change, Char, Edit, Format, Growth, Malformed, Op, Refusal};
 
 /// A stretch of a document that has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,33 +134,21 @@ impl Author<'_> {
         }
         let counted = self.dossier().formats.of(root);
         let (recorder, dossier) = self.recorder_and_dossier();
-        let has_styles = formats.iter().any(|it| it.attribute == Attribute::PARAGRAPH);
         let attributes = formats.iter().map(|it| it.attribute).collect();
         let records = recorder.before_formatting(dossier, root, attributes);
         records.iter().try_for_each(|record| self.edit(record).map(drop))?;
-        let reshapes_lines = has_styles && self.has_changed_lines();
         for format in formats {
             let (key, attribute) = ((root, format.attribute), format.attribute);
             let own = self.formats.get(&key).copied();
             let (recorder, dossier) = self.recorder_and_dossier();
-            // Lines that come or go are styled for the text as it is now, and so must prevail whatever their author saw.
-            let is_of_lines =
-                attribute == Attribute::PARAGRAPH && reshapes_lines || attribute.is_line_record();
-            let is_seen = |&it: &Op| is_of_lines || !recorder.lags_behind(dossier, it);
+            // A record tells of the text as it is now, and so must prevail whatever its author saw.
+            let is_seen =
+                |&it: &Op| attribute.is_line_record() || !recorder.lags_behind(dossier, it);
             let replaces = own.or_else(|| counted.ascending(attribute).rfind(is_seen));
             let op = self.edit(&Edit::Format(Format { replaces, ..format }))?;
             self.formats.insert(key, op);
         }
         Ok(())
-    }
-
-    /// Whether this draft has added or deleted a newline.
-    fn has_changed_lines(&self) -> bool {
-        let graph = self.graph();
-        let of_text = graph.pieces(self.start()..graph.end()).filter(
-            |it| !matches!(it.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. })),
-        );
-        of_text.flat_map(|it| it.chars()).any(|chars| graph.chars(chars).any(|it| it == '\n'))
     }
 }
 

@@ -16,10 +16,6 @@ use crate::{
 const TELLING_LETTERS: usize = 16;
 /// A line is compared with so many earlier insertions that have it.
 const CANDIDATES: usize = 4;
-/// How many steps up the tree of characters one comparison may take.
-const STEPS: usize = 256;
-/// How many all of a document's comparisons may take together, for each of its pasted lines.
-const STEPS_PER_LINE: usize = 32;
 
 /// Text that a document has twice in one place.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +68,6 @@ impl Dossier {
         }
         let (lines, records) =
             (self.inserted_lines(&insertions), Layer::new(&self.now(), root, Attribute::GONE));
-        let mut budget = CANDIDATES * STEPS + STEPS_PER_LINE * lines.len();
         let (mut earlier, mut found, mut done) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new(), 0);
         for (index, line) in lines.iter().enumerate() {
             if !line.is_shown || line.text.trim().is_empty() {
@@ -81,12 +76,9 @@ impl Dossier {
             let alike = earlier.entry(line.text.as_str()).or_default();
             let is_rival = |&&other: &&usize| {
                 let both = [lines[other].insertion, line.insertion].map(|it| &insertions[it]);
-                let mut steps = budget.min(STEPS);
-                budget -= steps;
-                let are_rivals = branch_of(both[0]) != branch_of(both[1])
-                    && self.are_rivals(both.map(|it| it.parts[0].start), &mut steps);
-                budget += steps;
-                are_rivals && self.are_concurrent(both.map(|it| it.op))
+                branch_of(both[0]) != branch_of(both[1])
+                    && self.are_rivals(both.map(|it| it.parts[0].start))
+                    && self.are_concurrent(both.map(|it| it.op))
             };
             if index >= done
                 && let Some(&other) = alike.iter().rev().take(CANDIDATES).find(is_rival)
@@ -125,24 +117,12 @@ impl Dossier {
         found
     }
 
-    /// Whether two characters hang from two insertions on the same side of one character. Nobody inserts there
-    /// after seeing another who has, so those two were made unseen by each other. It says no once `steps` is used up.
-    fn are_rivals(&self, mut chars: [Char; 2], steps: &mut usize) -> bool {
-        let mut sides = [None, None];
-        while chars[0] != chars[1] && *steps > 0 {
-            *steps -= 1;
-            // A character always arrives after the one that it hangs from.
-            let later = usize::from(chars[1] > chars[0]);
-            let Some(anchor) = climb(&self.graph, chars[later], chars[1 - later]) else { break };
-            (chars[later], sides[later]) = (anchor.char, Some(anchor.side));
-        }
-        chars[0] == chars[1] && sides[0].is_some() && sides[0] == sides[1]
-    }
-
     /// The insertions of which anything is shown, in reading order.
     fn insertions(&self, root: Char) -> Vec<Insertion> {
         let (mut all, mut by_last_char) = (Vec::<Insertion>::new(), BTreeMap::new());
-        for mut run in self.now().shown_chars(root) {
+        let pasted = &self.collision_index.pasted;
+        let has_paste = |run: &Range<Char>| pasted.window(run.start, run.len() as u32) != 0;
+        for mut run in self.now().shown_chars(root).filter(has_paste) {
             while !run.is_empty() {
                 let op = self.graph.origin(run.start).0;
                 let rest_of_run = self.graph.pieces(op..self.graph.end()).next();
@@ -275,14 +255,4 @@ fn first_text(graph: &Graph, document: &Document) -> String {
         }
         _ => None,
     }))
-}
-
-/// Where the insertion that holds `char` hangs, or `earlier` if that is in the same insertion.
-fn climb(graph: &Graph, char: Char, earlier: Char) -> Option<Anchor> {
-    match graph.piece(graph.origin(char).0).effect() {
-        Effect::Typed { anchor, chars } | Effect::Pasted { anchor, chars } => {
-            Some(if chars.contains(&earlier) { Anchor::after(earlier) } else { anchor })
-        }
-        _ => None,
-    }
 }

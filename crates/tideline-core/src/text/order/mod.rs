@@ -4,15 +4,21 @@
 //! and right edges on its path from its document's root. The tree keeps the least of each, which is
 //! how the ends of a subtree are found in logarithmic time however deep it is.
 
+mod leaf_of;
 mod snapshot;
+mod walk;
 mod write;
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 use arrayvec::ArrayVec;
+use leaf_of::LeafOf;
 
 use super::depth::Depth;
-use crate::{Char, Side, bits::Bits, packed::Packed, paged::Paged};
+use crate::{Char, Side, bits::Bits, paged::Paged, shelved::Shelf};
 
 /// The children of a branch node, and the spans of a leaf.
 const FANOUT: usize = 32;
@@ -24,7 +30,7 @@ pub(crate) const FETCH_CHARS: usize = 64;
 
 /// Characters with consecutive handles, each a right child of the one before.
 #[derive(Clone, Copy, Debug)]
-struct Span {
+pub(crate) struct Span {
     start: Char,
     depth: Depth,
     length: u8,
@@ -60,7 +66,8 @@ impl Span {
 struct Leaf {
     parent: u32,
     next: Option<u32>,
-    spans: ArrayVec<Span, FANOUT>,
+    /// None while they are as the snapshot has them.
+    spans: Option<Arc<ArrayVec<Span, FANOUT>>>,
 }
 
 /// A node, as its parent knows it.
@@ -72,6 +79,10 @@ struct Child {
 }
 
 impl Child {
+    fn of_leaf(node: u32, spans: &[Span]) -> Self {
+        Self::summing(node, spans.iter().map(|span| (span.shown.into(), span.depth)))
+    }
+
     fn summing(node: u32, parts: impl Iterator<Item = (u32, Depth)>) -> Self {
         parts.fold(Self { node, shown: 0, least: Depth::MAX }, |sum, (shown, depth)| Self {
             shown: sum.shown + shown,
@@ -106,10 +117,15 @@ pub(super) enum Gap {
 pub(super) struct Order {
     /// The first leaf is always leaf 0.
     leaves: Paged<Leaf>,
+    /// The snapshot's leaves, under the same numbers.
+    shelf: Shelf<Span>,
+    /// How many of those all clones have read in passing. Once that is as many as there are, the text is
+    /// being read again and again, and they are kept.
+    passing_reads: Arc<AtomicUsize>,
     last_leaf: u32,
     inners: Paged<Inner>,
     root: u32,
-    leaf_of: Packed,
+    leaf_of: LeafOf,
     shown: Bits,
 }
 
@@ -117,11 +133,13 @@ impl Default for Order {
     fn default() -> Self {
         let children = ArrayVec::from_iter([Child::summing(0, std::iter::empty())]);
         Self {
-            leaves: Paged::from_iter([Leaf { parent: 0, next: None, spans: ArrayVec::new() }]),
+            leaves: Paged::from_iter([Leaf { parent: 0, next: None, spans: Some(Arc::default()) }]),
+            shelf: Shelf::default(),
+            passing_reads: Arc::default(),
             last_leaf: 0,
             inners: Paged::from_iter([Inner { parent: None, over_leaves: true, children }]),
             root: 0,
-            leaf_of: Packed::default(),
+            leaf_of: LeafOf::default(),
             shown: Bits::default(),
         }
     }
@@ -135,6 +153,15 @@ impl Order {
     pub fn depth(&self, char: Char) -> Depth {
         let (leaf, slot) = self.locate(char);
         self.spans(leaf)[slot].depth_of(char)
+    }
+
+    /// Whether a leaf holds the root of a document.
+    pub fn has_root(&self, leaf: u32) -> bool {
+        self.path(leaf).next().is_none_or(|(parent, slot)| parent.children[slot].least.right == 0)
+    }
+
+    pub fn leaf_of(&self, char: Char) -> u32 {
+        self.leaf_of.get(char)
     }
 
     /// How many shown characters come before `char`, in all documents.
@@ -251,9 +278,8 @@ impl Order {
     /// The characters after `from` to the end of its document, shown or not, at most 64 at a time.
     pub fn following(&self, from: Char) -> impl Iterator<Item = Range<Char>> {
         let (leaf, slot) = self.locate(from);
-        let leaves = std::iter::successors(Some(leaf), |&leaf| self.leaves[leaf as usize].next);
-        let later = leaves.flat_map(|leaf| self.spans(leaf)).skip(slot + 1);
-        let in_document = later.take_while(|span| span.depth != Depth::ROOT).map(Span::chars);
+        let later = self.spans_from(leaf, slot + 1);
+        let in_document = later.take_while(|span| span.depth != Depth::ROOT).map(|it| it.chars());
         let rest = from + 1..self.spans(leaf)[slot].chars().end;
         (!rest.is_empty()).then_some(rest).into_iter().chain(in_document)
     }
@@ -262,7 +288,7 @@ impl Order {
     /// of their time waiting on memory, and here the waits overlap.
     pub fn fetch(&self, chars: impl Iterator<Item = Char>) {
         const SPANS_PER_CACHE_LINE: usize = 64 / size_of::<Span>();
-        let leaves = chars.map(|char| char as usize).filter(|&char| char < self.leaf_of.len());
+        let leaves = chars.filter(|&char| char < self.leaf_of.len());
         let leaves = leaves.map(|char| self.leaf_of.get(char));
         let leaves = ArrayVec::<u32, FETCH_CHARS>::from_iter(leaves.take(FETCH_CHARS));
         let leaves =
@@ -273,11 +299,20 @@ impl Order {
     }
 
     fn spans(&self, leaf: u32) -> &[Span] {
-        &self.leaves[leaf as usize].spans
+        match &self.leaves[leaf as usize].spans {
+            Some(spans) => spans,
+            None => self.shelf.page(leaf as usize).unwrap_or_default(),
+        }
+    }
+
+    fn spans_mut(&mut self, leaf: u32) -> &mut ArrayVec<Span, FANOUT> {
+        let stored =
+            || self.shelf.page(leaf as usize).unwrap_or_default().iter().copied().collect();
+        Arc::make_mut(self.leaves[leaf as usize].spans.get_or_insert_with(|| Arc::new(stored())))
     }
 
     fn locate(&self, char: Char) -> (u32, usize) {
-        let leaf = self.leaf_of.get(char as usize);
+        let leaf = self.leaf_of.get(char);
         (leaf, self.spans(leaf).iter().take_while(|span| !span.holds(char)).count())
     }
 

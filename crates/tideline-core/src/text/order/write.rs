@@ -1,6 +1,6 @@
 //! Changing the order: placing characters, showing and hiding them, and splitting full nodes.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use arrayvec::ArrayVec;
 
@@ -28,7 +28,7 @@ impl Order {
     pub fn toggle(&mut self, chars: Range<Char>, show: bool) -> Range<Char> {
         let (leaf, slot) = self.locate(chars.start);
         let (mut changed, sign) = (chars.start..chars.start, if show { 1 } else { -1 });
-        for span in &mut self.leaves[leaf as usize].spans[slot..] {
+        for span in &mut self.spans_mut(leaf)[slot..] {
             if changed.end == chars.end || !span.holds(changed.end) {
                 break;
             }
@@ -47,8 +47,8 @@ impl Order {
 
     fn insert_span(&mut self, gap: Gap, span: Span) {
         let (leaf, slot) = self.open(gap);
-        self.leaf_of.extend(span.chars().map(|_| leaf));
-        let spans = &mut self.leaves[leaf as usize].spans;
+        self.leaf_of.extend(span.length.into(), leaf);
+        let spans = self.spans_mut(leaf);
         if let Some(previous) = spans[..slot].last_mut()
             && previous.chars().end == span.start
             && previous.depth_of(span.start) == span.depth
@@ -68,7 +68,7 @@ impl Order {
     /// Makes `gap` fall between two spans of a leaf with room for another.
     fn open(&mut self, gap: Gap) -> (u32, usize) {
         let leaf = match gap {
-            Gap::Before(char) | Gap::After(char) => self.leaf_of.get(char as usize),
+            Gap::Before(char) | Gap::After(char) => self.leaf_of.get(char),
             Gap::End => self.last_leaf,
         };
         if self.spans(leaf).len() + 2 > FANOUT {
@@ -93,7 +93,7 @@ impl Order {
                 length: whole.length - head.length,
                 shown: whole.shown - head.shown,
             };
-            let spans = &mut self.leaves[leaf as usize].spans;
+            let spans = self.spans_mut(leaf);
             spans[slot] = head;
             spans.insert(slot + 1, tail);
         }
@@ -103,13 +103,13 @@ impl Order {
     fn split_leaf(&mut self, leaf: u32) {
         self.make_room(self.leaves[leaf as usize].parent);
         let new = self.leaves.len() as u32;
+        let spans: ArrayVec<Span, FANOUT> = self.spans_mut(leaf).drain(FANOUT / 2..).collect();
         let old = &mut self.leaves[leaf as usize];
-        let spans: ArrayVec<Span, FANOUT> = old.spans.drain(FANOUT / 2..).collect();
         let (parent, next) = (old.parent, old.next.replace(new));
         for chars in spans.iter().map(Span::chars) {
-            self.leaf_of.fill(chars.start as usize..chars.end as usize, new);
+            self.leaf_of.set(chars, new);
         }
-        self.leaves.push(Leaf { parent, next, spans });
+        self.leaves.push(Leaf { parent, next, spans: Some(Arc::new(spans)) });
         if next.is_none() {
             self.last_leaf = new;
         }
@@ -152,8 +152,8 @@ impl Order {
         node
     }
 
-    pub(super) fn sum_leaf(&self, leaf: u32) -> Child {
-        Child::summing(leaf, self.spans(leaf).iter().map(|span| (span.shown.into(), span.depth)))
+    fn sum_leaf(&self, leaf: u32) -> Child {
+        Child::of_leaf(leaf, self.spans(leaf))
     }
 
     pub(super) fn sum_inner(&self, node: u32) -> Child {

@@ -35,6 +35,11 @@ impl Pace {
         (!self.is_idle() && self.hushed_until.is_none()).then(|| std::mem::take(&mut self.waiting))
     }
 
+    /// Lets the news go though it is being kept back, and says whether there is any.
+    pub fn take_early(&mut self) -> bool {
+        std::mem::take(&mut self.waiting) > 0
+    }
+
     pub fn is_idle(&self) -> bool {
         self.waiting == 0
     }

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use tideline_core::{
     Key, Op, PackOptions,
     graph::{Cut, Graph},
+    limits::COLUMNS_FROM_RUNS,
 };
 
 use super::{
@@ -20,7 +21,7 @@ use super::{
     relaying::independent_of,
 };
 use crate::{
-    Message, Preview,
+    Message, Millis, Preview,
     fair_share::served_bytes,
     limits,
     preview::Guessed,
@@ -332,18 +333,24 @@ impl Backlog {
         }
     }
 
-    /// The pack for a choice.
+    /// The pack for a choice, for a member who is `round_trip` away.
     pub fn pack(
         &mut self,
         local: Local,
         holdings: &mut Holdings,
         conversation: &mut Conversation,
         Choice { mut estimate, want, spare, .. }: Choice,
+        round_trip: Millis,
     ) -> Option<Outgoing> {
         let (graph, before) = (local.graph, estimate.held.clone());
         let signed = (!self.is_careful).then_some(&holdings.signed);
         let work = limits::STREAMED_PACK_WORK;
-        let options = PackOptions { work, ..pack_options(local, signed) };
+        let mut options = PackOptions { work, ..pack_options(local, signed) };
+        // Full witnesses are checked on another thread, while the pack before is being read. That is
+        // worth their bytes where it is the receiver, and not the line, that sets the pace.
+        if round_trip <= limits::SAME_BUILDING && self.window.is_followed() {
+            options.short_witnesses_from = usize::MAX;
+        }
         // A provable history can always be packed. If not, the digests differ and say so.
         let bytes = graph.next_pack_with(&mut estimate.held, &want, options).ok()??;
         holdings.note_sent(graph, &estimate);
@@ -391,6 +398,7 @@ fn pack_options<'a>(local: Local, signed: Option<&'a Cut>) -> PackOptions<'a> {
     PackOptions {
         signed,
         most_forks: Some((local.me, limits::OWN_FORKS_A_PACK)),
+        columns_from: Some(COLUMNS_FROM_RUNS),
         ..PackOptions::default()
     }
 }

@@ -4,15 +4,28 @@
 //! differs from peer to peer for ever. So a log that is crowded, or in which nothing is essential,
 //! is only summarised. Its tips are asked about later, if the digests differ and there is something
 //! to send on them.
+//!
+//! Most tips are [abridged](Name::abridged). Whoever finds one says what they took it for, in a
+//! [`Message::Found`], and if that was another fork the two begin again with full names. They may part
+//! before that, so each comes with a pin, by which it is awaited.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use tideline_core::{
-    Digest, Op,
-    graph::{Cut, Graph, Name},
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
 };
 
-use crate::{Message, Query, TipSummary, limits};
+use tideline_core::{
+    Digest, Key, Log, Op,
+    graph::{Cut, Graph, Name, PinSalt},
+};
+
+use crate::{
+    Message, Query, TipSummary, limits,
+    session::{
+        holdings::{Holdings, is_set},
+        local::Local,
+    },
+};
 
 /// Every tip of one replica.
 pub(super) struct AllTips {
@@ -56,6 +69,35 @@ impl AllTips {
         }
         self.listed.retain(|tip| differing.contains(tip));
         bits
+    }
+
+    /// Puts last, and in order, the listed tips that may be abridged, and returns how many are not.
+    /// Those are of permissions, of forked logs, and the user's own, whose loss must never go unseen.
+    pub fn put_abridged_last(&mut self, Local { graph, me, .. }: Local) -> usize {
+        let order = |&tip: &Op| {
+            let branch = graph.branch(graph.position(tip).0);
+            let is_plain = branch.log == Log::Edits
+                && branch.author != me
+                && graph.branches_of(branch.author, branch.log).len() == 1;
+            is_plain.then_some(branch.author)
+        };
+        self.listed.sort_by_cached_key(order);
+        self.listed.partition_point(|tip| order(tip).is_none())
+    }
+
+    /// The operations that are 1, 4, 16 … before the listed tips of the longest logs of permissions.
+    pub fn earlier(&self, graph: &Graph) -> Box<[Name]> {
+        let branches = self.listed.iter().map(|&tip| graph.branch(graph.position(tip).0));
+        let mut long =
+            Vec::from_iter(branches.filter(|it| {
+                it.log == Log::Permissions && it.seqs.len() > limits::SHORT_LEDGER_LOG
+            }));
+        long.sort_by_key(|it| Reverse(it.seqs.len()));
+        let earlier = long.into_iter().flat_map(|branch| {
+            let distances = std::iter::successors(Some(1usize), |it| it.checked_mul(4));
+            distances.map_while(|back| Some(branch.op_at(branch.seqs.clone().nth_back(back)?)))
+        });
+        earlier.take(limits::EARLIER_NAMES).map(|op| graph.name(op)).collect()
     }
 
     pub fn summary(&self, graph: &Graph) -> TipSummary {
@@ -102,17 +144,70 @@ impl AwaitedTips {
         Self { query: query.number, places: places.collect() }
     }
 
-    /// Takes the awaited tips out of `names`, and returns the receipt for them.
-    pub fn receipt(&mut self, names: &mut Vec<Name>) -> Option<Message> {
-        let mut bits = Vec::new();
-        names.retain(|name| {
-            let Some(place) = self.places.remove(name) else { return true };
+    /// Takes the awaited ones out of `tips`. Returns the receipt for those, and the names of the others.
+    pub fn receipt(&mut self, graph: &Graph, tips: &[Op]) -> (Vec<Message>, Vec<Name>) {
+        let (mut bits, mut found, mut others, mut is_loose) = (vec![], vec![], vec![], false);
+        for (&tip, name) in tips.iter().map(|tip| (tip, graph.name(*tip))) {
+            let exact = self.places.remove(&name);
+            let Some(place) = exact.or_else(|| self.places.remove(&name.abridged())) else {
+                others.push(name);
+                continue;
+            };
             bits.resize(bits.len().max(place / 8 + 1), 0);
             bits[place / 8] |= 1 << (place % 8);
-            false
-        });
-        (!bits.is_empty()).then_some(Message::GotTips(self.query, bits))
+            found.push(tip);
+            is_loose |= exact.is_none();
+        }
+        let check =
+            is_loose.then(|| Message::Found(self.query, bits.clone(), digest(graph, &found)));
+        let receipt = (!bits.is_empty()).then_some(Message::GotTips(self.query, bits));
+        (check.into_iter().chain(receipt).collect(), others)
     }
+}
+
+/// Abridges names that are for `peer`, and gives their pins.
+pub(super) fn abridge(local: Local, peer: Key, names: &mut [Name]) -> Box<[u8]> {
+    if names.is_empty() {
+        return Box::default();
+    }
+    // Nobody else can foresee a signature.
+    let words = [b"tideline 8: the salt of pins".as_slice(), &peer.0, &local.now.to_le_bytes()];
+    let signature = local.signer.sign(&words.concat());
+    let salt: PinSalt = std::array::from_fn(|index| signature[index]);
+    let pins = names.iter_mut().flat_map(|it| std::mem::replace(it, it.abridged()).pin(salt));
+    salt.into_iter().chain(pins).collect()
+}
+
+/// Each of `names` that is abridged, with its pinned form.
+pub(super) fn pinned(names: &[Name], pins: &[u8]) -> BTreeMap<Name, Name> {
+    let Some((&salt, pins)) = pins.split_first_chunk() else { return BTreeMap::new() };
+    let names = names.iter().filter(|it| it.is_abridged());
+    names.zip(pins.as_chunks().0).map(|(&name, &pin)| (name, name.pinned(salt, pin))).collect()
+}
+
+/// What lets the maker of a query check what its names were `found` to be, if any of those is abridged.
+/// Those that fit their pins are no longer awaited.
+pub(super) fn check_of(
+    graph: &Graph,
+    query: &Query,
+    found: &[Option<Op>],
+    bits: &[u8],
+    holdings: &mut Holdings,
+) -> Option<Message> {
+    let is_loose =
+        query.names.iter().zip(found).any(|(name, op)| op.is_some() && name.is_abridged());
+    let ids = query.names.iter().zip(found).filter_map(|(name, op)| {
+        let id = graph.id((*op)?);
+        holdings.unpin_if(name, |pinned| pinned.stands_for_id(id));
+        Some(id)
+    });
+    is_loose.then(|| Message::Found(query.number, bits.into(), Digest::of_set(ids)))
+}
+
+/// Whether those of the `named` tips that have a bit are what a peer has `found`.
+pub(super) fn are_found(graph: &Graph, named: &[Op], bits: &[u8], found: Digest) -> bool {
+    let meant = named.iter().enumerate().filter(|&(index, _)| is_set(bits, index));
+    Digest::of_set(meant.map(|(_, &tip)| graph.id(tip))) == found
 }
 
 /// Deals tips out by their ids, so that one that differs spoils only one digest.

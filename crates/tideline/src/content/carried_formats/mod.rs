@@ -25,7 +25,7 @@ const SEARCHED_CHARS: usize = 1000;
 const DAGGER: char = '†';
 
 /// The style of a numbered item at each depth that carries on from the list before.
-const CARRYING_ON: [&str; 9] = [
+const CARRYING_ON: [&str; 17] = [
     "number 0 +",
     "number 1 +",
     "number 2 +",
@@ -35,6 +35,14 @@ const CARRYING_ON: [&str; 9] = [
     "number 6 +",
     "number 7 +",
     "number 8 +",
+    "number 1. +",
+    "number 2. +",
+    "number 3. +",
+    "number 4. +",
+    "number 5. +",
+    "number 6. +",
+    "number 7. +",
+    "number 8. +",
 ];
 
 /// Two texts, and where the characters of the new one come from.

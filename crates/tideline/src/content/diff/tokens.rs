@@ -64,6 +64,7 @@ pub(super) fn paragraphs(text: &str) -> Vec<&str> {
 pub(super) fn unwrapped_lines(text: &str) -> Vec<&str> {
     let goes_on = |one: &&str, next: &&str| {
         one.trim_end().ends_with(|it| !".!?;:".contains(it))
+            && !["; and", "; or"].iter().any(|it| one.trim_end().ends_with(it))
             && next.trim_start_matches([' ', '>']).starts_with(char::is_lowercase)
     };
     let has_stop =

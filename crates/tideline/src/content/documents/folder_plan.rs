@@ -75,7 +75,7 @@ struct Planner<'a> {
     me: Key,
     trips: &'a RoundTrips,
     tracer: Tracer<'a>,
-    deleters: OnceCell<Deleters>,
+    deleters: OnceCell<Deleters<'a>>,
     plan: FolderPlan,
     /// The version of each of the plan's parts.
     views: Vec<View<'a>>,
@@ -362,7 +362,7 @@ impl Planner<'_> {
             let is_colleagues = |&char: &Char| match now.shows(char) {
                 true => graph.author(graph.origin(char).0) != self.me,
                 false => {
-                    let deleters = self.deleters.get_or_init(|| now.deleters());
+                    let deleters = self.deleters.get_or_init(|| self.dossier.now().deleters());
                     deleters.of(char).map(|key| key != self.me).min() == Some(true)
                 }
             };

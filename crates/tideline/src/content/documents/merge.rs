@@ -222,8 +222,18 @@ impl<'a> Alignment<'a> {
             copies.last().is_some_and(|&it| now.shows(it))
                 && !copies.iter().any(|it| adopted.contains(it))
         };
+        // Nor does the file delete a line that it moves. If that has been deleted since, it must not just be written anew.
+        let unmade = changes.iter().zip(&made).filter(|it| it.1.is_none());
+        let written =
+            unmade.flat_map(|it| it.0.insert.lines()).filter(|it| it.len() >= TELLING_BYTES);
+        let written = BTreeSet::from_iter(written);
         for (change, made) in changes.iter().zip(&mut made).filter(|it| it.0.insert.is_empty()) {
-            made.take_if(|_| self.basis[stretch(change)].iter().any(&mut lives_on));
+            let cells = &self.basis[stretch(change)];
+            let is_moved = || {
+                let chars = Vec::from_iter(cells.iter().map(|&it| self.cells[it].char));
+                self.dossier.spell(&chars).lines().any(|it| written.contains(it))
+            };
+            made.take_if(|_| cells.iter().any(&mut lives_on) || is_moved());
         }
         made
     }

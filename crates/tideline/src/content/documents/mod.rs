@@ -1,5 +1,6 @@
 //! Reading and changing text. Positions count Unicode code points.
 
+pub(crate) mod backlog;
 pub(crate) mod basis;
 pub(crate) mod folder;
 mod folder_plan;
@@ -14,6 +15,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
     ops::Range,
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -61,7 +63,10 @@ impl DocumentText {
             let starts = Vec::from_iter(iter::once(0).chain(newlines));
             let lines_before = |slot: u32| starts.partition_point(|&it| it < slot);
             for (attribute, Range { start, end }, value) in view.spans(root).iter() {
-                if attribute == Attribute::STRIKE {
+                // A link that begins so is a reference, which reads as the number of a clause.
+                if attribute == Attribute::STRIKE
+                    || attribute == Attribute::LINK && value.starts_with('#')
+                {
                     lines.extend(lines_before(start + 1)..=lines_before(end));
                 } else if attribute == Attribute::PARAGRAPH && value.starts_with("number ") {
                     lines.extend(lines_before(start) + 1..=lines_before(end));
@@ -184,23 +189,13 @@ pub async fn text(
 
 /// Signs an edit, and answers once it is durable.
 pub async fn edit(service: &Service, dossier: &str, request: Edit) -> Result<Signed, Problem> {
-    let quick = request.clone();
-    let carry_out = move |desk: &mut Desk| {
-        desk.require(Role::Editor)?;
-        let root = quick.root(desk.dossier());
-        // A colleague can strike out any number of words, and no save must wait while those are read.
-        if !quick.insert.is_empty() && root.is_some_and(|it| desk.dossier().has_striking(it)) {
-            return Ok(None);
-        }
-        let plan = quick.plan(desk.dossier(), root)?;
-        sign_edit(desk, plan).map(Some)
-    };
-    if let Some(signed) = service.with(dossier, carry_out).await? {
+    let request = Arc::new(request);
+    if let Some(signed) = backlog::save(service, dossier, request.clone()).await? {
         return Ok(signed);
     }
     let plan = move |dossier: &Dossier| {
         let root = request.root(dossier);
-        request.plan(dossier, root)
+        Arc::unwrap_or_clone(request).plan(dossier, root)
     };
     service.plan_and_sign(dossier, plan, sign_edit).await
 }
@@ -264,6 +259,18 @@ impl Character {
 }
 
 impl Edit {
+    /// Plans and signs it on the dossier's thread, unless that could be slow.
+    fn save_now(&self, desk: &mut Desk) -> Result<Option<Signed>, Problem> {
+        desk.require(Role::Editor)?;
+        let root = self.root(desk.dossier());
+        // A colleague can strike out any number of words, and no save must wait while those are read.
+        if !self.insert.is_empty() && root.is_some_and(|it| desk.dossier().has_striking(it)) {
+            return Ok(None);
+        }
+        let plan = self.clone().plan(desk.dossier(), root)?;
+        sign_edit(desk, plan).map(Some)
+    }
+
     fn root(&self, dossier: &Dossier) -> Option<Char> {
         dossier.now().document(&self.document).map(|it| it.root)
     }

@@ -217,7 +217,7 @@ fn marked_by_import(old: &str, struck: &str, new: &str) -> Vec<String> {
         office.format(Attribute::NOTE, slot(at)..slot(at) + 1, &at.to_string());
     }
     office.import(new);
-    let listed = Scope { document: None }.list(&office.dossier, &Surveys::default()).listed;
+    let listed = Scope::default().list(&office.dossier, &Surveys::default()).listed;
     assert!(
         listed.iter().all(|it| it.misplacement == Some(Misplacement::ImportedFormats)),
         "{listed:?}"

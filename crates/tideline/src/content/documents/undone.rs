@@ -35,11 +35,10 @@ struct Deletion {
 pub(super) struct Colleagues<'a> {
     dossier: &'a Dossier,
     me: Key,
-    deleters: Deleters,
+    deleters: Deleters<'a>,
 }
 
 impl<'a> Colleagues<'a> {
-    /// This reads every edit.
     pub fn of(dossier: &'a Dossier, me: Key) -> Self {
         Self { dossier, me, deleters: dossier.now().deleters() }
     }

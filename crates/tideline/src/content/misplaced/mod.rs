@@ -17,7 +17,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tideline_core::{
     ActError, Attribute, Change, Choice, Document, Dossier, Op, Orphans, Rewrite, Ruling, Span,
-    Spans, Styling,
+    Spans, Styling, limits,
 };
 use utoipa::ToSchema;
 
@@ -52,6 +52,8 @@ pub enum Misplacement {
     RepeatedDocument,
     /// A file, which shows no striking, footnotes or comments, changed words that had some.
     ImportedFormats,
+    /// One person accepted a suggestion while another rejected it. The first wording has it, and any second does not.
+    OppositeAnswers,
 }
 
 /// A paragraph that is a row or the text of a footnote, or that holds orphans.
@@ -225,11 +227,31 @@ impl<'a> Layout<'a> {
 
     /// Two lines that have run together at a position may be marked as one sentence too. That mark would
     /// outlast their parting, and offers only the loss of one person's change.
+    /// One that reaches elsewhere, or has a line that is in none of its wordings, is about more than that, and stays.
     fn keep_sentence_across(&self, at: u32) -> Option<Result<Box<Choice>, ActError>> {
         let collision = self.dossier.collisions().into_iter().find(|it| {
-            it.root == self.document.root && it.positions.start < at && at < it.positions.end
+            let Range { start, end } = it.positions;
+            let is_written = |line: &str| {
+                line.is_empty()
+                    || it.wordings.iter().flat_map(|it| it.text.lines()).any(|it| it == line)
+            };
+            let are_written = |part: Range<u32>| {
+                self.spell(part.start as usize..part.end as usize).lines().all(is_written)
+            };
+            it.root == self.document.root
+                && (start + 1..end).contains(&at)
+                && it.elsewhere.is_empty()
+                && it.cleared_by(Ruling::MERGED).is_empty()
+                && [start..at, at..end].into_iter().all(are_written)
+                && !self.is_repeated_at(at as usize)
         })?;
         Some(self.dossier.plan_choice(&collision, Ruling::MERGED).map(Box::new))
+    }
+
+    /// Whether the text at a position begins as its line does, and so may be another copy of that.
+    fn is_repeated_at(&self, at: usize) -> bool {
+        let line = self.text[..at].rsplit(|&it| it == '\n').next().unwrap_or_default();
+        line.get(..limits::MOVED_CHARS).is_some_and(|it| self.text[at..].starts_with(it))
     }
 
     /// At most one for each paragraph. Orphaned or stray text comes first, since it may be what makes a row ragged.

@@ -64,9 +64,10 @@ pub(super) fn offer(layout: &Layout, paragraph: usize, words: Range<usize>) -> O
         }
         splices
     });
+    let deleting = (!orphans.are_owed).then(|| vec![Splice::deleting(words.clone())]);
     Offer {
         positions: line,
-        wordings: rehousing.into_iter().chain([vec![Splice::deleting(words.clone())]]).collect(),
+        wordings: rehousing.into_iter().chain(deleting).collect(),
         keeping: vec![keeping(words.start + 1..words.end + 1)],
     }
 }

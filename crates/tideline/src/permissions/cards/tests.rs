@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use tideline_core::{
-    Key, Role,
+    Key, OpId, Role, Setting, Signer,
     rule::{Removal, Standing},
 };
 
@@ -39,6 +39,47 @@ fn generate(dice: &mut impl Rng) -> Result<Board> {
         board.take(by, &serde_json::from_value(acts[dice.random_range(0..6)].clone())?).ok();
         if dice.random_bool(0.4) {
             board.tell(by, hearer)?;
+        }
+    }
+    board.meet()?;
+    Ok(board)
+}
+
+/// The same after disks have gone back in time, keys have been replaced across removals, and the work has moved.
+fn generate_with_mishaps(dice: &mut impl Rng) -> Result<Board> {
+    let mut board = Board::of(PEOPLE, [1, 3, 3, 5][dice.random_range(0..4)])?;
+    for nth in 0..dice.random_range(1..4) {
+        let [by, subject, other] = [(); 3].map(|()| dice.random_range(0..PEOPLE));
+        let (who, new) = (board.key(subject).to_string(), Signer::from_seed([100 + nth; 32]).key());
+        let intend = |act| serde_json::from_value::<Intention>(act);
+        let (removal, backup) =
+            (intend(json!({ "revoke": { "who": who } }))?, board.copies[by].clone());
+        // The engine refuses some of these.
+        match dice.random_range(0..5) {
+            // A backup is put back, once a colleague has had the removal or only word of it.
+            0 | 1 => {
+                board.take(by, &removal).ok();
+                match dice.random() {
+                    true => board.tell(by, other)?,
+                    false => (0..PEOPLE).for_each(|it| board.announce(by, it)),
+                }
+                board.copies[by] = backup;
+            }
+            2 => {
+                let replacement = json!({ "replace_key": { "who": who, "key": new.to_string() } });
+                board.take(other, &intend(replacement)?).ok();
+                board.take(by, &removal).ok();
+            }
+            // Her disk has lost the grant of someone whom she then removed.
+            3 => {
+                let grant = json!({ "grant": { "who": new.to_string(), "role": "editor" } });
+                board.take(other, &intend(grant)?).ok();
+                board.set(by, Setting::RemovalLost(new, true)).ok();
+            }
+            _ => {
+                board.take(other, &removal).ok();
+                board.set(by, Setting::MovedTo(Some(OpId([nth; 32])))).ok();
+            }
         }
     }
     board.meet()?;
@@ -107,7 +148,10 @@ fn check_state(board: &Board, seen: &mut BTreeSet<String>) -> Result<()> {
     for (reader, alerts) in all.iter().enumerate() {
         // A removed person is shown a banner, which has words of its own.
         for alert in alerts.iter().filter(|it| it.concern != Concern::Removed) {
-            let context = || format!("reader {reader}: {} {}", alert.card.now, alert.card.next);
+            let context = || {
+                let all = Vec::from_iter(alerts.iter().map(|it| (it.concern, &it.person.key[..8])));
+                format!("reader {reader}, of {all:?}: {} {}", alert.card.now, alert.card.next)
+            };
             check_words(alert)
                 .and_then(|()| check_turn(&all, reader, alert))
                 .with_context(context)?;
@@ -137,8 +181,7 @@ fn called_hopeless(board: &Board) -> Result<BTreeSet<Key>> {
 }
 
 /// Has members press the first button until there is none. What is then still open must say to move.
-fn trial(seed: u64, seen: &mut BTreeSet<String>) -> Result<()> {
-    let mut board = generate(&mut ChaCha8Rng::seed_from_u64(seed))?;
+fn trial(mut board: Board, seen: &mut BTreeSet<String>) -> Result<()> {
     let hopeless = called_hopeless(&board)?;
     for step in 0.. {
         ensure!(step < MOST_ROUNDS * PEOPLE, "steps are offered without end");
@@ -163,18 +206,45 @@ fn trial(seed: u64, seen: &mut BTreeSet<String>) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn every_card_is_true_and_its_buttons_are_the_next_steps() -> Result<()> {
+/// Plays generated states to their ends. Between them they must offer each of some buttons.
+fn trials(generate: impl Fn(&mut ChaCha8Rng) -> Result<Board>, labels: &[&str]) -> Result<()> {
     let seeds = std::env::var("SEEDS").map_or(Ok(1), |it| it.parse::<u64>())? * 60;
     let mut seen = BTreeSet::new();
-    let failures = (0..seeds)
-        .filter_map(|seed| Some(format!("seed {seed}: {:#}", trial(seed, &mut seen).err()?)));
+    let failures = (0..seeds).filter_map(|seed| {
+        let outcome =
+            generate(&mut ChaCha8Rng::seed_from_u64(seed)).and_then(|it| trial(it, &mut seen));
+        Some(format!("seed {seed}: {:#}", outcome.err()?))
+    });
     let failures = Vec::from_iter(failures);
     ensure!(failures.is_empty(), "{} fail:\n{}", failures.len(), failures.join("\n"));
-    for label in ["Vote", "Confirm", "Let them stay", "Remove again", "Move to a new dossier"] {
+    for &label in labels {
         ensure!(seen.contains(label), "no state offered {label}");
     }
     Ok(())
+}
+
+#[test]
+fn every_card_is_true_and_its_buttons_are_the_next_steps() -> Result<()> {
+    trials(generate, &["Vote", "Confirm", "Let them stay", "Remove again", "Move to a new dossier"])
+}
+
+#[test]
+#[should_panic(expected = "the reader is named, and has no button")] // Known bug.
+fn a_senior_who_is_bound_by_her_vote_for_a_charter_is_not_told_to_confirm() {
+    let board = generate(&mut ChaCha8Rng::seed_from_u64(839));
+    board.and_then(|it| trial(it, &mut BTreeSet::new())).expect("the dispute is played");
+}
+
+#[test]
+#[should_panic(expected = "a move was advised, and a vote was enough")] // Known bug.
+fn a_move_is_advised_only_where_no_vote_would_do() {
+    let board = generate(&mut ChaCha8Rng::seed_from_u64(899));
+    board.and_then(|it| trial(it, &mut BTreeSet::new())).expect("the dispute is played");
+}
+
+#[test]
+fn so_it_is_after_restores_bars_and_moves() -> Result<()> {
+    trials(generate_with_mishaps, &["Remove", "Let them in", "Let them stay"])
 }
 
 #[test]

@@ -194,15 +194,14 @@ fn a_join_to_a_dropped_line_stays_marked_after_an_edit_that_saw_only_the_droppin
 }
 
 #[test]
-#[should_panic(expected = "without None gave")] // Known bug.
-fn a_blank_line_outlasts_two_droppings_of_the_first_line_above_it() {
-    story(DOCUMENTS[2], [(Kind::BlankBelow, 0), (DROP, 0), (DROP, 0)]).unwrap();
+fn a_blank_line_that_two_droppings_of_the_first_line_take_is_marked() -> Result<()> {
+    story(DOCUMENTS[2], [(Kind::BlankBelow, 0), (DROP, 0), (DROP, 0)])
 }
 
 #[test]
-#[should_panic(expected = "without None gave")] // Known bug.
-fn a_new_line_takes_the_style_of_a_neighbour_that_a_colleague_joins_and_rewrites() {
-    story(DOCUMENTS[1], [(Kind::Join, 2), (Kind::Above, 2), (Kind::Rewrite, 1)]).unwrap();
+fn so_is_a_new_line_with_the_style_of_a_neighbour_that_a_colleague_joins_and_rewrites() -> Result<()>
+{
+    story(DOCUMENTS[1], [(Kind::Join, 2), (Kind::Above, 2), (Kind::Rewrite, 1)])
 }
 
 #[test]

@@ -52,6 +52,9 @@ pub struct MembersArguments {
     /// The link of the laptop that visits
     #[arg(long, value_enum, default_value_t = Route::Field)]
     link: Route,
+    /// Gives everyone three keys, of which two are never used
+    #[arg(long)]
+    cards: bool,
 }
 
 /// Times a laptop from dialling the hub until it shows all that was left there, and the hub has
@@ -89,6 +92,9 @@ pub fn catch_up(arguments: &CatchUpArguments) -> Result<()> {
 /// Measures a visit that leaves one sentence: as usual, after a removal, and after an invitation.
 pub fn members(arguments: &MembersArguments) -> Result<()> {
     let mut newsroom = arguments.history.newsroom()?;
+    if arguments.cards {
+        newsroom.grant_spare_keys(arguments.history.seed)?;
+    }
     let town = Town::new(&mut newsroom, arguments.link, arguments.history.seed)?;
     let (founder, leaver, writer) =
         (newsroom.founder(), newsroom.authors[1], newsroom.laptops[HERE]);

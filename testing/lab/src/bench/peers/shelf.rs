@@ -29,7 +29,7 @@ const OPEN_DOSSIERS: usize = 100;
 
 /// The dossiers that the two share.
 #[derive(Debug, clap::Args)]
-struct Shelf {
+pub(super) struct Shelf {
     #[command(flatten)]
     history: History,
     /// How many there are, each with a history of that size
@@ -67,15 +67,19 @@ pub struct LaptopArguments {
 }
 
 /// One dossier, as the colleague holds it.
-struct Volume {
-    id: OpId,
+pub(super) struct Volume {
+    pub id: OpId,
     operations: u32,
     digest: Digest,
 }
 
 impl Shelf {
     /// Writes both homes and starts both peers.
-    fn fill(&self, route: Route, divergence: Option<Divergence>) -> Result<(Laptops, Vec<Volume>)> {
+    pub fn fill(
+        &self,
+        route: Route,
+        divergence: Option<Divergence>,
+    ) -> Result<(Laptops, Vec<Volume>)> {
         let mut pair = Laptops::new(self.history.laptops(), route, self.history.seed)?;
         let (homes, mut volumes) = (Mutex::new([HERE, THERE].map(|it| pair.home(it))), Vec::new());
         let cores = thread::available_parallelism()?.get();

@@ -3,7 +3,7 @@
 //! The views are taken from the API's own description, so a new one is timed without being listed
 //! here. Each round begins with a removal, since a change of permissions discards what views have kept.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{collections::BTreeMap, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
@@ -30,6 +30,9 @@ use crate::{
 
 /// The views that give the whole history, or that never end.
 const UNTIMED: [&str; 6] = ["log", "bundle", "bundled-exhibits", "evidence", "changes", "live"];
+/// The views that are asked for again whenever the text changes.
+const REFRESHED: [&str; 5] =
+    ["collisions", "documents", "unread", "comments", "status?digest=false&review=true"];
 /// The saves of one round. The first follows the round's removal.
 const SAVES: usize = 100;
 /// No operation has this id.
@@ -46,6 +49,15 @@ pub struct Arguments {
     /// How many rounds. Each asks everything twice.
     #[arg(long, default_value_t = 3)]
     trials: usize,
+    /// So many more documents, of 900 keystrokes each
+    #[arg(long, default_value_t = 0)]
+    documents: usize,
+    /// So many exhibits, whose bytes are not there
+    #[arg(long, default_value_t = 0)]
+    exhibits: usize,
+    /// Also write the author's home here, as it is before the first round, to profile it by hand
+    #[arg(long, value_name = "FOLDER")]
+    keep: Option<PathBuf>,
 }
 
 /// The milliseconds that each question has taken.
@@ -68,6 +80,11 @@ struct Subjects {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mut newsroom = arguments.history.newsroom()?;
     let founder = newsroom.founder();
+    newsroom.world.file(&newsroom.authors, arguments.documents, arguments.exhibits)?;
+    newsroom.share();
+    if let Some(home) = &arguments.keep {
+        newsroom.world.write_home(founder, &Cut::default(), home)?;
+    }
     let mut laptop = Laptops::new([founder], Route::Loopback, 0)?;
     let dossier = newsroom.world.dossier().id();
     newsroom.world.write_home(founder, &Cut::default(), &laptop.home(HERE))?;
@@ -87,6 +104,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         for _ in 0..SAVES {
             time(&mut waits, "a save", || remote.sign(dossier, "edit", &typing(None, "x")))?;
         }
+        time_after_keystrokes(&laptop, &subjects, &mut waits)?;
         time_commands(&laptop, &subjects, &mut waits)?;
         newsroom.world.absorb_from(&remote)?;
         laptop.check(HERE, dossier, newsroom.world.dossier().now().digest())?;
@@ -102,6 +120,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         "bench": "views",
         "seed": arguments.history.seed,
         "history": arguments.history.history,
+        "documents": arguments.documents,
+        "exhibits": arguments.exhibits,
         "timed": waits.len(),
         "untimed": untimed,
         "slowest": slowest,
@@ -160,6 +180,17 @@ fn time_views(laptop: &Laptops, subjects: &Subjects, waits: &mut Waits) -> Resul
         Ok(())
     })?;
     Ok(untimed)
+}
+
+/// Times the views that an open editor asks for again after every change.
+fn time_after_keystrokes(laptop: &Laptops, subjects: &Subjects, waits: &mut Waits) -> Result<()> {
+    let (api, remote) = (laptop.api(HERE)?, laptop.remote(HERE)?);
+    for view in REFRESHED {
+        remote.sign(subjects.dossier, "edit", &typing(None, "x"))?;
+        let path = format!("/dossiers/{}/{view}", subjects.dossier);
+        time(waits, &format!("{view}, after a keystroke"), || api.get_bytes(&path))?;
+    }
+    Ok(())
 }
 
 /// Times the commands, each from starting the program until it has ended.

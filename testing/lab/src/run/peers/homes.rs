@@ -18,9 +18,9 @@ use tideline_core::{
     graph::{Cut, Name},
 };
 use tideline_harness::process;
-use tideline_store::{FORMAT_VERSION, Home, Record, Seed};
+use tideline_store::{FORMAT_VERSION, Home, Seed};
 
-use crate::run::stage::Case;
+use crate::{caches::Caches, run::stage::Case};
 
 /// Fewer operations than this are quicker to append than to share.
 const WORTH_A_BASE_OPS: usize = 100_000;
@@ -38,8 +38,8 @@ struct Base {
     /// Names, because a rewind gives handles new meanings.
     tips: Vec<Name>,
     blocks: Vec<Block>,
-    /// The records that a real home would have, by name.
-    records: Vec<(String, Vec<u8>)>,
+    /// Those that a real home would have.
+    caches: Caches,
 }
 
 /// The latest base of each dossier.
@@ -82,7 +82,7 @@ impl Bases {
 
     /// Has the real program open a base once, and returns the records that it leaves. Among them is
     /// the snapshot, which every peer would otherwise write while it is being timed and weighed.
-    fn season(&self, dossier: OpId, blocks: &[Block]) -> Result<Vec<(String, Vec<u8>)>> {
+    fn season(&self, dossier: OpId, blocks: &[Block]) -> Result<Caches> {
         let home = Home::open(&self.scratch)?;
         append(&home, dossier, blocks)?;
         let mut status = Command::new(process::program()?);
@@ -92,10 +92,7 @@ impl Bases {
             .args(["status", &dossier.to_string()])
             .output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        let (records, mut found) = (home.dossier_records(&dossier.0), Vec::new());
-        for name in records.names()? {
-            found.extend(records.get(Record::durable(&name))?.map(|value| (name, value)));
-        }
+        let found = Caches::take(&home, dossier)?;
         fs::remove_dir_all(home.path())?;
         Ok(found)
     }
@@ -117,8 +114,8 @@ impl Bases {
             common.intersect(lasting);
         }
         let blocks = case.world.blocks(&Cut::default(), &common)?;
-        let (tips, records) = (case.names(&common), self.season(case.id(), &blocks)?);
-        self.latest.insert(case.id(), Arc::new(Base { tips, blocks, records }));
+        let (tips, caches) = (case.names(&common), self.season(case.id(), &blocks)?);
+        self.latest.insert(case.id(), Arc::new(Base { tips, blocks, caches }));
         Ok(common)
     }
 }
@@ -136,13 +133,7 @@ pub fn write(path: &Path, secret: Seed, recipes: &[Recipe]) -> Result<()> {
         if let Some(base) = base {
             // A replacement is written once, where an append also passes through the journal.
             home.lock(Duration::ZERO)?.log(&dossier.0)?.replace_all(&to_store(&base.blocks))?;
-            let records = home.dossier_records(&dossier.0);
-            for (name, value) in &base.records {
-                // Unless it is synced now, the peer's first save waits for it while the clock runs.
-                records.put(Record::durable(name), value)?;
-            }
-            // The records are copies, so the home would otherwise be taken for a restored one.
-            home.anchor(&dossier.0, 0)?;
+            base.caches.write(&home, *dossier)?;
         }
         append(&home, *dossier, rest)?;
     }

@@ -13,7 +13,7 @@
 use std::cell::Cell;
 
 use super::{inquiry::Inquiry, reader::Reader, stretch::Stretch};
-use crate::{Char, limits};
+use crate::{Char, limits, storable::store_fields};
 
 /// A step is the work of reading one character. This is that of asking whether one edit had seen another.
 pub(super) const COMPARISON_STEPS: usize = 2;
@@ -24,8 +24,19 @@ pub(super) const NOTE_STEPS: usize = 64;
 #[derive(Default)]
 pub(super) struct Budget {
     spent: Cell<usize>,
-    looks_further: Cell<bool>,
+    has_read_elsewhere: Cell<bool>,
+    is_exhausted: Cell<bool>,
+    reach: Cell<Option<Reach>>,
 }
+
+/// How far from a sentence and its neighbours a change can alter whether it is marked, though no note leads there.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reach {
+    /// The first and the last character of the text that matters, unless that may be anywhere.
+    pub ends: Option<(Char, Char)>,
+}
+
+store_fields!(Reach { ends });
 
 impl<'a> Inquiry<'a> {
     /// The steps that it takes to read its stretch as one person had it.
@@ -42,10 +53,7 @@ impl<'a> Inquiry<'a> {
     pub fn spend(&self, steps: usize) -> Option<()> {
         let is_affordable = steps <= self.steps_left();
         self.budget.spent.update(|spent| spent + if is_affordable { steps } else { 0 });
-        if !is_affordable {
-            // Less may have to be spent in other places some day.
-            self.look_further();
-        }
+        self.budget.is_exhausted.update(|it| it || !is_affordable);
         is_affordable.then_some(())
     }
 
@@ -62,15 +70,31 @@ impl<'a> Inquiry<'a> {
 
     /// Reads from one character to another in some other place, if it can pay for that.
     pub fn read_elsewhere(&self, ends: [Char; 2], reader: &mut Reader) -> Option<Stretch<'a>> {
+        self.budget.has_read_elsewhere.set(true);
         self.attempt(|steps| Stretch::read_within(self.stretch.dossier, ends, steps, reader))
     }
 
     /// Notes that its mark depends on text that is further off than its neighbours.
     pub fn look_further(&self) {
-        self.budget.looks_further.set(true);
+        self.budget.reach.set(Some(Reach { ends: None }));
     }
 
-    pub fn looks_further(&self) -> bool {
-        self.budget.looks_further.get()
+    /// Notes that its mark depends on all the text of its document from there to a character.
+    pub fn look_as_far_as(&self, char: Char) {
+        let address = |it: &Char| self.stretch.dossier.text.address(*it);
+        let ends = self.budget.reach.get().map_or(Some((char, char)), |it| it.ends);
+        let ends = ends.map(|(one, other)| {
+            let mut all = [one, other, char, self.stretch.chars[0]];
+            all.sort_by_key(address);
+            (all[0], all[3])
+        });
+        self.budget.reach.set(Some(Reach { ends }));
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        // Less may have to be spent in other places some day.
+        let may_afford_more =
+            self.budget.is_exhausted.get() && self.budget.has_read_elsewhere.get();
+        if may_afford_more { Some(Reach { ends: None }) } else { self.budget.reach.get() }
     }
 }

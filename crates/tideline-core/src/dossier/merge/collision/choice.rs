@@ -82,6 +82,8 @@ pub struct Reversal {
     heads: Vec<Format>,
     /// What the choice claimed. That is claimed again, with whatever is typed in its place.
     claimed: Vec<Range<Char>>,
+    /// If it was a choice of lines: its edits, and the letters that are typed again. Comments follow those.
+    copied: Option<(Range<Op>, Vec<Option<Char>>)>,
     reopening: Reopening,
 }
 
@@ -91,14 +93,7 @@ enum Reopening {
     /// The choice's marks are signed again.
     Sentence(Vec<Edit>),
     /// Another choice, with the same place and text, names it and the formats that take its own back.
-    Lines {
-        at: Char,
-        text: Fingerprint,
-        /// From the choice's mark up to the choice itself.
-        edits: Range<Op>,
-        /// The letters that are typed again.
-        originals: Vec<Option<Char>>,
-    },
+    Lines { at: Char, text: Fingerprint, choice: Op },
 }
 
 impl Dossier {
@@ -185,6 +180,16 @@ impl Dossier {
             }
             (done, first_typed) = (offset + 1, index + 1);
         }
+        // What a rival typed in a line that has moved here is not also left at its old place.
+        let is_elsewhere =
+            |&it: &Char| self.root_of(it) != root || !positions.contains(&self.position_of(it));
+        let left = self.outliving(originals.into_iter().flatten().copied().filter(is_elsewhere));
+        replacements.extend(left.first().map(|&first| Replacement {
+            splice: Splice { deleted: self.deletable(left.clone()), anchor: Anchor::after(first) },
+            text: String::new(),
+            formatting: None,
+            lines: None,
+        }));
         let (collision, text) = (collision.clone(), fingerprint_of(chosen));
         Ok(Choice(Plan::Sentence(Rewording { collision, replacements, text, parts }.into())))
     }
@@ -295,17 +300,18 @@ impl Dossier {
             }
         });
         let replacements = retyped.chain([removal]).collect();
+        let letters = deleted.iter().copied().filter(|&it| self.letter(it) != '\n');
+        let copied = (is_of_lines || !claimed.is_empty())
+            .then(|| (own_mark..choice, letters.map(Some).collect()));
         let reopening = if is_of_lines {
-            let letters = deleted.iter().copied().filter(|&it| self.letter(it) != '\n');
-            let originals = letters.map(Some).collect();
-            Reopening::Lines { at: *at, text: *text, edits: own_mark..choice, originals }
+            Reopening::Lines { at: *at, text: *text, choice }
         } else {
             let marks = own_marks.iter().filter_map(|it| it.edit());
             let marks = Vec::from_iter(marks.map(|it| self.with_sides_since(it, choice)));
             (!marks.is_empty()).then_some(Reopening::Sentence(marks))?
         };
         let heads = self.plan_old_first_heads(&records, own_mark, &deleted);
-        Some(Reversal { replacements, formats, heads, claimed, reopening })
+        Some(Reversal { replacements, formats, heads, claimed, copied, reopening })
     }
 
     /// A mark that also names any colleague who has changed its sentence since a choice, so that their wordings are offered too.
@@ -394,14 +400,16 @@ impl Author<'_> {
                 self.unformat(&reversal.formats)?;
                 self.carry_out(&reversal.replacements)?;
             }
-            Reopening::Lines { at, text, edits, originals } => {
-                let named = [vec![edits.end], self.unformat(&reversal.formats)?].concat();
+            Reopening::Lines { at, text, choice } => {
+                let named = [vec![*choice], self.unformat(&reversal.formats)?].concat();
                 for marks in named.chunks(limits::SIDES) {
                     self.edit(&Edit::Choose { at: *at, marks: marks.into(), text: *text })?;
                 }
                 self.carry_out(&reversal.replacements)?;
-                self.note_copies(first, edits.clone(), originals)?;
             }
+        }
+        if let Some((edits, originals)) = &reversal.copied {
+            self.note_copies(first, edits.clone(), originals)?;
         }
         for record in &reversal.heads {
             self.sign_formats(self.dossier().root_of(record.first), vec![record.clone()])?;
@@ -424,7 +432,7 @@ impl Author<'_> {
     fn carry_out(&mut self, replacements: &[Replacement]) -> Result<(), Refusal> {
         for Replacement { splice, text, formatting, lines } in replacements {
             match lines {
-                Some(lines) => self.rewrite(lines)?,
+                Some(lines) => _ = self.rewrite(lines)?,
                 None => _ = self.overwrite(splice, text)?,
             }
             if let Some((left, spans)) = formatting {

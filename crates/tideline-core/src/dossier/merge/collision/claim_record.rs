@@ -81,7 +81,16 @@ impl Author<'_> {
             let records = recorder.before_changing(dossier, ends);
             records.iter().try_for_each(|record| self.edit(record).map(drop))?;
         }
-        let chars = passages.iter().flatten().map(|&it| it..it + 1);
+        self.claim_as_seen(passages.iter().flatten(), kind)
+    }
+
+    /// Claims some characters, of which the author's records say enough already.
+    pub(in crate::dossier) fn claim_as_seen<'a>(
+        &mut self,
+        chars: impl Iterator<Item = &'a Char>,
+        kind: ClaimKind,
+    ) -> Result<(), Refusal> {
+        let chars = chars.map(|&it| it..it + 1);
         let ranges = self.dossier().within_insertions(union(chars).into_iter());
         let mut claims = Claim::divided(ranges, kind).into_iter();
         claims.try_for_each(|claim| self.edit(&Edit::Claim(claim)).map(drop))

@@ -15,7 +15,7 @@ use super::{
     inquiry::Inquiry,
     loss::Losses,
 };
-use crate::{Char, Op};
+use crate::{Char, ClaimKind, Edit, Op, graph::Effect};
 
 impl Inquiry<'_> {
     /// Adds each claim here that a change crossed, with that change. One that cannot be afforded to judge is added too.
@@ -42,12 +42,30 @@ impl Inquiry<'_> {
                 losses.places.extend(place.filter(|&it| !answers.cover([claim; 2], it)));
                 continue;
             };
-            for (change, cell) in crossings {
+            for (change, cell) in crossings.into_iter().chain(self.choice_across(claim, &claimed)) {
                 if !answers.cover([claim, change], cell) {
                     losses.add_crossing([claim, change], cell);
                 }
             }
         }
+    }
+
+    /// The first choice that kept some claimed text deleted, unaware that it was being typed again. It had nothing to edit there.
+    fn choice_across(&self, claim: Op, claimed: &[Cells]) -> Option<(Op, usize)> {
+        let (stretch, dossier) = (self.stretch, self.stretch.dossier);
+        dossier.claim_of(claim).filter(|it| it.kind == ClaimKind::Apart)?;
+        let notes = claimed.iter().flat_map(|cells| {
+            let notes = &stretch.notes[stretch.notes.partition_point(|it| it.0 < cells.start)..];
+            notes.iter().take_while(|it| it.0 < cells.end)
+        });
+        let notes =
+            Vec::from_iter(notes.filter(|it| self.own.contains(&it.0) && !stretch.is_shown(it.0)));
+        self.spend(notes.len() * COMPARISON_STEPS)?;
+        let choices = notes.into_iter().filter(|it| {
+            matches!(dossier.graph.piece(it.1).effect(), Effect::Edit(Edit::Choose { .. }))
+                && dossier.are_concurrent([claim, it.1])
+        });
+        choices.min_by_key(|it| (it.0, dossier.graph.id(it.1))).map(|it| (it.1, it.0))
     }
 
     /// Each author's last change that crossed a claim of some cells, with the first cell at which any did. The `rows`

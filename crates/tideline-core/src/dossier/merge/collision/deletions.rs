@@ -23,7 +23,7 @@ use crate::{
 
 /// One operation's deletion of consecutive characters, or a row of keystrokes that erased them.
 #[derive(Clone, Debug)]
-pub(super) struct Deletion {
+pub(in crate::dossier) struct Deletion {
     chars: Range<Char>,
     first: Op,
     manner: Manner,
@@ -48,21 +48,22 @@ enum Place {
 
 /// The deletions that are filed in one place, known by the index of the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Chain(Place, u32);
+pub(in crate::dossier) struct Chain(Place, u32);
 
 /// A deletion, and for each of its places how far back the one before it there is, or zero for none.
 type Filed = (Deletion, Vec<u32>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Deletions {
-    filed: Archive<Filed>,
+    /// A snapshot has these apart from the other fields.
+    pub filed: Archive<Filed>,
     /// For each word, the last deletion of part of it.
     words: Paged<Option<u32>>,
     /// `blocks[k][i]` is the last deletion of all the 2ᵏ words from word `i · 2ᵏ`.
     blocks: Vec<OrdMap<u32, u32>>,
 }
 
-store_fields!(Deletions { filed, words, blocks });
+store_fields!(Deletions { words, blocks; filed });
 store_fields!(Deletion { chars, first, manner });
 
 impl Storable for Manner {
@@ -144,6 +145,16 @@ impl Deletions {
 }
 
 impl Dossier {
+    /// The chains that hold every deletion of a character.
+    pub(in crate::dossier) fn chains_at(&self, char: Char) -> impl Iterator<Item = Chain> {
+        let index = &self.collision_index.deletions;
+        index.in_words(char..char + 1).chain(index.in_blocks(char..char + 1)).map(|it| it.0)
+    }
+
+    pub(in crate::dossier) fn deletions_in(&self, chain: Chain) -> impl Iterator<Item = &Deletion> {
+        self.collision_index.deletions.chain(chain)
+    }
+
     /// A function that finds the operations which deleted any of some characters. Of a row of keystrokes
     /// it gives the first and the last.
     pub(in crate::dossier) fn deleters_of(&self) -> impl FnMut(Range<Char>) -> Vec<Op> {
@@ -189,8 +200,17 @@ impl Deletion {
         if self.manner == Manner::AtOnce { 1 } else { self.chars.len() as u32 }
     }
 
+    /// What some of its operations delete, which are counted from its first.
+    pub fn by(&self, ops: Range<u32>) -> Range<Char> {
+        match self.manner {
+            Manner::AtOnce => self.chars.clone(),
+            Manner::Forward => self.chars.start + ops.start..self.chars.start + ops.end,
+            Manner::Backward => self.chars.end - ops.end..self.chars.end - ops.start,
+        }
+    }
+
     /// What it deletes of `wanted`, in what manner, and the first operation that deletes any of that.
-    pub fn within(&self, wanted: &Range<Char>) -> Option<(Range<Char>, Manner, Op)> {
+    pub(super) fn within(&self, wanted: &Range<Char>) -> Option<(Range<Char>, Manner, Op)> {
         let chars = self.chars.start.max(wanted.start)..self.chars.end.min(wanted.end);
         let first = || self.deleter_of(chars.start).min(self.deleter_of(chars.end - 1));
         (!chars.is_empty()).then(|| (chars.clone(), self.manner, first()))

@@ -18,7 +18,7 @@ use super::{
     stretch::{Contribution, Sight, Stretch},
     tangles::Tangle,
 };
-use crate::{Char, Dossier, Op, graph::BranchId, limits, ranges::union};
+use crate::{Char, Dossier, Op, graph::BranchId, limits, parallel, ranges::union};
 
 /// A sentence that reads as nobody who changed it ever saw it, or that was marked when it did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,6 +63,74 @@ pub struct Collision {
 /// The [reach](Excerpt::reach_of_mark) of each sentence that has been read, by root and position.
 type Reaches = BTreeMap<(Char, u32), Option<Range<u32>>>;
 
+/// Threads share so many places at a time.
+const PLACES_AHEAD: usize = 128;
+
+/// Describes places in reading order.
+struct Describer<'a> {
+    dossier: &'a Dossier,
+    /// The root and the end of the last collision.
+    done: Option<(Char, u32)>,
+    reaches: Reaches,
+    reader: Reader,
+}
+
+impl<'a> Describer<'a> {
+    fn of(dossier: &'a Dossier) -> Self {
+        Self { dossier, done: None, reaches: Reaches::new(), reader: Reader::unlimited() }
+    }
+
+    /// The collisions that the next places will most likely begin.
+    fn ahead(&mut self, threads: usize, firsts: &[Char]) -> BTreeMap<Char, Collision> {
+        let (dossier, neighbours) = (self.dossier, limits::NEIGHBOURING_SENTENCES);
+        let places =
+            Vec::from_iter(firsts.iter().map(|&it| (dossier.root_of(it), dossier.position_of(it))));
+        let reaches = parallel::map(threads, &places, Reader::unlimited, |reader, &(root, at)| {
+            let excerpt = Excerpt::around(dossier, root, &(at..at + 1), 2 * neighbours, reader)?;
+            let sentence =
+                excerpt.at(&(at..at + 1)).find(|&it| excerpt.positions(it).start == at)?;
+            Some(((root, at), excerpt.reach_of_mark(dossier, sentence, neighbours - 1, reader)))
+        });
+        self.reaches.extend(reaches.into_iter().flatten());
+        let (mut done, mut extents) = (self.done, Vec::new());
+        for (&first, (root, at)) in firsts.iter().zip(places) {
+            if done.is_none_or(|it| it.0 != root || at >= it.1)
+                && let Some(extent) = dossier.extent(root, at, &mut self.reaches, &mut self.reader)
+            {
+                done = Some((root, extent.end));
+                extents.push((first, root, extent));
+            }
+        }
+        let described =
+            parallel::map(threads, &extents, Reader::unlimited, |reader, (first, root, extent)| {
+                Some((
+                    *first,
+                    dossier.without_unsound_wordings(dossier.describe(
+                        *root,
+                        extent.clone(),
+                        reader,
+                    )?),
+                ))
+            });
+        described.into_iter().flatten().collect()
+    }
+
+    /// The collision at a place, which may be `known` already, unless that is within the last.
+    fn next(&mut self, first: Char, known: Option<Collision>) -> Option<Collision> {
+        let Self { dossier, done, reaches, reader } = self;
+        let (root, position) = (dossier.root_of(first), dossier.position_of(first));
+        if done.is_some_and(|it| it.0 == root && position < it.1) {
+            return None;
+        }
+        let collision = known.or_else(|| {
+            let extent = dossier.extent(root, position, reaches, reader)?;
+            Some(dossier.without_unsound_wordings(dossier.describe(root, extent, reader)?))
+        })?;
+        *done = Some((root, collision.positions.end));
+        Some(collision)
+    }
+}
+
 /// Who is party to a collision, and which marks hold it open.
 #[derive(Default)]
 struct Parties {
@@ -89,17 +157,22 @@ impl Dossier {
         &self,
         places: impl Iterator<Item = Char>,
     ) -> impl Iterator<Item = (usize, Collision)> {
-        let (mut done, mut reaches) = (None::<(Char, u32)>, Reaches::new());
-        let mut reader = Reader::unlimited();
-        places.enumerate().filter_map(move |(index, first)| {
-            let (root, position) = (self.root_of(first), self.position_of(first));
-            if done.is_some_and(|it| it.0 == root && position < it.1) {
-                return None;
+        self.collisions_on_threads_at(1, places.collect())
+    }
+
+    /// The same, with so many threads describing places ahead of those that have been asked for.
+    pub fn collisions_on_threads_at(
+        &self,
+        threads: usize,
+        places: Vec<Char>,
+    ) -> impl Iterator<Item = (usize, Collision)> {
+        let (mut describer, mut ahead) = (Describer::of(self), BTreeMap::new());
+        (0..places.len()).filter_map(move |index| {
+            if threads > 1 && index % PLACES_AHEAD == 0 {
+                ahead = describer
+                    .ahead(threads, &places[index..places.len().min(index + PLACES_AHEAD)]);
             }
-            let extent = self.extent(root, position, &mut reaches, &mut reader)?;
-            let collision = self.describe(root, extent, &mut reader)?;
-            done = Some((root, collision.positions.end));
-            Some((index, collision))
+            Some((index, describer.next(places[index], ahead.remove(&places[index]))?))
         })
     }
 
@@ -194,7 +267,8 @@ impl Dossier {
             root,
             positions: start..start + text.len() as u32,
             wordings: inquiry.wordings(&sights, &rivals, &losses, reader),
-            follows_exclusion: sights.iter().any(|it| it.sees_excluded(&inquiry.contributions)),
+            follows_exclusion: sights.iter().any(|it| it.sees_excluded(&inquiry.contributions))
+                || rivals.iter().any(|it| it.is_excluded),
             follows_move: !rivals.is_empty(),
             landmark,
             firsts: whole
@@ -209,6 +283,17 @@ impl Dossier {
             causes,
             ..Collision::default()
         })
+    }
+}
+
+impl Collision {
+    /// Keeps only the wordings for which `is_kept` is true.
+    pub(super) fn retain_wordings(&mut self, is_kept: &[bool]) {
+        let mut kept = is_kept.iter();
+        self.wordings.retain(|_| kept.next() == Some(&true));
+        if let Some(tangle) = self.tangle.as_mut().filter(|_| is_kept.contains(&false)) {
+            Arc::make_mut(tangle).retain_recipes(is_kept);
+        }
     }
 }
 

@@ -55,8 +55,7 @@ impl Inquiry<'_> {
         let mut char = if side == Side::Before { chars[0] } else { chars[chars.len() - 1] };
         let (mut letters, mut horizons) = (Vec::new(), BTreeMap::new());
         let reader = &mut Reader::unlimited();
-        self.look_further();
-        self.attempt(|steps| {
+        let is_read = self.attempt(|steps| {
             while let Some(found) = next(char).filter(|_| wanted > 0) {
                 let (op, made) = graph.origin(found);
                 *steps = steps.checked_sub(usize::from(dossier.verdicts.counts(graph, op)))?;
@@ -76,7 +75,12 @@ impl Inquiry<'_> {
                 }
             }
             Some(())
-        })?;
+        });
+        match next(char) {
+            Some(further) => self.look_as_far_as(further),
+            None => self.look_further(),
+        }
+        is_read?;
         if side == Side::Before {
             letters.reverse();
         }

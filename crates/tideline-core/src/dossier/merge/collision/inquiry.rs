@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
 use super::{
-    budget::{Budget, COMPARISON_STEPS},
+    budget::{Budget, COMPARISON_STEPS, Reach},
     change::{Cells, overlap},
     excerpt::Excerpt,
     list::items_in,
@@ -60,8 +60,8 @@ impl Excerpt {
 /// What a survey needs to know of one sentence.
 pub(super) struct Finding {
     pub is_collision: bool,
-    /// Whether a change that is far from it, and from any note, can alter that.
-    pub looks_further: bool,
+    /// If a change that is far from it, and from any note, can alter that.
+    pub reach: Option<Reach>,
 }
 
 /// Whether a sentence is marked, given its [narrow](Excerpt::narrow) stretch.
@@ -82,7 +82,7 @@ pub(super) fn examine(
         || !inquiry.open_marks(reader).is_empty()
         || origins.are_disputed()
         || is_unwritten(&inquiry, excerpt, sentence, reader);
-    Finding { is_collision, looks_further: inquiry.looks_further() }
+    Finding { is_collision, reach: inquiry.reach() }
 }
 
 /// Whether a sentence reads as nobody left it, or did when someone signed a doubt there.

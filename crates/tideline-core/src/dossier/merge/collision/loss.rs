@@ -96,7 +96,6 @@ impl Inquiry<'_> {
         if losses.may_be_cut_short {
             losses = self.swallowed_further_off(reader).unwrap_or(losses);
             losses.places.extend(losses.in_fragment);
-            self.look_further();
         }
         self.add_contrary_choices(answers, &mut losses);
         self.add_vanished_twins(answers, &mut losses, reader);
@@ -122,6 +121,11 @@ impl Inquiry<'_> {
         let (root, start) = (dossier.root_of(first), dossier.position_of(first));
         let (positions, reach) = (start..start + 1, limits::CUT_SENTENCES);
         let excerpt = Excerpt::around(dossier, root, &positions, reach + 1, reader)?;
+        self.look_as_far_as(if excerpt.start == 0 { root } else { excerpt.chars[0] });
+        match dossier.char_at(root, excerpt.start + excerpt.chars.len() as u32) {
+            Some(next) => self.look_as_far_as(next),
+            None => self.look_further(),
+        }
         let sentence = excerpt.at(&positions).find(|&it| excerpt.positions(it).start == start)?;
         let ends = excerpt.surroundings(&(sentence.saturating_sub(reach)..sentence + 1 + reach));
         let stretch = Stretch::read(dossier, root, ends, reader).filter(|it| !it.is_crowded)?;
@@ -165,7 +169,10 @@ impl Inquiry<'_> {
             let others = rows[index + 1..].iter().take_while(|it| it.cells.start < one.cells.end);
             for mut clash in others.flat_map(|other| Clash::between(one, other)) {
                 clash.deletions.sort_unstable();
-                if dossier.are_concurrent(clash.deletions) && is_wanted(&clash) {
+                if dossier.are_concurrent(clash.deletions)
+                    && !dossier.review.are_twins(clash.deletions)
+                    && is_wanted(&clash)
+                {
                     pairs.insert(clash.deletions);
                     clashes.push(clash);
                 }

@@ -73,7 +73,10 @@ impl Dossier {
     }
 
     /// The last counted moves whose copies hold any of some characters of one insertion, with their ids.
-    pub(super) fn moves_into(&self, chars: Range<Char>) -> impl Iterator<Item = (OpId, &Move)> {
+    pub(in crate::dossier) fn moves_into(
+        &self,
+        chars: Range<Char>,
+    ) -> impl Iterator<Item = (OpId, &Move)> {
         let insertion = self.graph.origin(chars.start).1;
         let start = insertion.start.max(chars.start.saturating_sub(limits::COPY_CHARS as u32));
         let earlier = self.counted_moves(&self.collision_index.marks.copies, start..chars.end);
@@ -90,6 +93,11 @@ impl Dossier {
         let notes = self.collision_index.marks.sources.iter();
         let counted = notes.filter(|it| self.verdicts.counts(&self.graph, it.2));
         counted.filter_map(|&(_, id, op)| Some((id, op, self.move_of(op)?)))
+    }
+
+    /// Whether any move counts. One that is excluded may have been set aside, so nothing may depend on it.
+    pub(super) fn has_moves(&self) -> bool {
+        self.all_moves().next().is_some()
     }
 
     /// Excluded notes are left out before any bound is applied, so that they can crowd nothing out.

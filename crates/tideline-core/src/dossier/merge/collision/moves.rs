@@ -49,6 +49,11 @@ impl Author<'_> {
     /// Signs a note of each move that the edits from `first` on have completed.
     pub(in crate::dossier) fn note_moves(&mut self, first: Op) -> Result<(), Refusal> {
         self.note_moved_lines(first)?;
+        self.note_moved_sentences(first)?;
+        self.mark_overtaken_copies(first)
+    }
+
+    fn note_moved_sentences(&mut self, first: Op) -> Result<(), Refusal> {
         let graph = self.graph();
         let ends_word = |piece: &Piece| {
             let mut letters = piece.chars().flat_map(|chars| graph.chars(chars));
@@ -125,15 +130,21 @@ impl Author<'_> {
         cuts.extend(older.filter(|it| known.insert(it.chars[0])));
 
         // Text can be pasted many times, and has moved only to the first of those places.
-        let was_pasted = |cut: &Clipping| past_cuts.was_pasted(self.dossier(), cut);
+        // The import of an older file can cut it again, and has then moved it too.
+        let was_pasted =
+            |cut: &Clipping| cut.op < self.start() && past_cuts.was_pasted(self.dossier(), cut);
         let (mut moves, mut unpasted, pastes) =
             pasted_moves(graph, &cuts, &pastes, first, homes, was_pasted);
         unpasted.retain(|it| !was_pasted(it));
         moves.extend(self.rewrites(&recent, &unpasted, &typed, &pastes, first, homes));
         let noted = recent.iter().filter_map(|it| self.dossier().move_of(it.first()));
         let noted = BTreeSet::from_iter(noted.chain(&moves).map(|it| it.first));
-        unpasted.retain(|it| !noted.contains(&it.chars[0]));
         let written = pastes.into_iter().chain(typed.iter().map(|it| &it.0));
+        let new = written.clone().filter(|it| it.op >= first);
+        let older = new.flat_map(|it| past_cuts.begun_in(self.dossier(), it));
+        let older = Vec::from_iter(older.filter(|it| known.insert(it.chars[0]) && !was_pasted(it)));
+        unpasted.extend(&older);
+        unpasted.retain(|it| !noted.contains(&it.chars[0]));
         moves.extend(embedded_moves(graph, &unpasted, written, first));
         moves.retain(|it| self.is_plausible(it));
         // The source of a move may be only the start or the end of a cut.

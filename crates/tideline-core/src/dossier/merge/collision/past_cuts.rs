@@ -9,7 +9,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 
 use super::{
     cuts::{is_cut, may_be_part_of_cut, room_for},
-    moves::Clipping,
+    moves::{Clipping, LENGTHENED_CHARS},
     rewrites::{COMPARED, Words},
 };
 use crate::{
@@ -31,6 +31,8 @@ pub(super) struct PastCuts {
     sentences: Vector<(Op, Box<[Range<Char>]>)>,
     /// The index of each of those, after each of its [keys](Words::keys).
     by_key: OrdSet<(u32, usize)>,
+    /// The index of the latest that begins with some letters, after a hash of those.
+    by_start: OrdMap<u64, usize>,
     /// The author's latest note of a paste, by the first character of its source.
     pasted: OrdMap<Char, Op>,
 }
@@ -70,6 +72,7 @@ impl PastCuts {
     fn file(&mut self, cut: &Clipping) {
         let index = self.sentences.len();
         self.by_key.extend(Words::of(&cut.letters).keys().map(|key| (key, index)));
+        self.by_start.extend(key_of_start(&cut.letters).map(|key| (key, index)));
         let runs = cut.chars.chunk_by(|&one, &next| next == one + 1);
         self.sentences.push_back((cut.op, runs.map(|it| it[0]..it[it.len() - 1] + 1).collect()));
     }
@@ -87,6 +90,26 @@ impl PastCuts {
                 let source = cut.letters[index..].iter().copied().take(it.copy.len());
                 dossier.graph.chars(it.copy.clone()).eq(source) && !dossier.has_vanished(it)
             })
+        })
+    }
+
+    /// The counted cuts that may be [embedded](super::embedded) in a sentence, since some of its words begin as they do.
+    pub fn begun_in<'a>(
+        &'a self,
+        dossier: &'a Dossier,
+        Clipping { letters, .. }: &'a Clipping,
+    ) -> impl Iterator<Item = Clipping> {
+        let starts = (1..letters.len()).filter(|&it| !letters[it - 1].is_alphanumeric());
+        let found =
+            starts.filter_map(|at| Some((at, self.by_start.get(&key_of_start(&letters[at..])?)?)));
+        let cuts = found.take(COMPARED).filter_map(|(at, &index)| {
+            let (op, runs) = &self.sentences[index];
+            let fits = runs.iter().map(Range::len).sum::<usize>() <= letters.len() - at + 1;
+            (fits && dossier.verdicts.counts(&dossier.graph, *op)).then_some((op, runs))
+        });
+        cuts.map(|(&op, runs)| {
+            let chars = Vec::from_iter(runs.iter().cloned().flatten());
+            Clipping { op, letters: dossier.spell(&chars).chars().collect(), chars }
         })
     }
 
@@ -113,4 +136,10 @@ impl PastCuts {
         });
         cuts.filter(|it| it.0 > 50).max_by_key(|it| it.0).map(|it| it.1)
     }
+}
+
+/// A hash of the letters by which the start of a text is known. The first may have lost its capital.
+fn key_of_start(letters: &[char]) -> Option<u64> {
+    let start = letters.get(1..LENGTHENED_CHARS)?;
+    Some(start.iter().fold(0, |hash: u64, &it| hash.wrapping_mul(1_000_003) ^ u64::from(it)))
 }

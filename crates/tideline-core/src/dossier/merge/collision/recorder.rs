@@ -37,6 +37,8 @@ pub struct Recorder {
     prev: Option<Op>,
     /// The author has seen the counted edits in here, and no others.
     version: Cut,
+    /// Whether the dossier may hold text that is not in that version.
+    pub(super) is_limited: bool,
     /// See [`Recorder::watched_since`].
     watched_since: Option<Op>,
     /// See [`Recorder::planned_on`].
@@ -60,6 +62,7 @@ impl Recorder {
         Self {
             prev,
             version,
+            is_limited: false,
             watched_since: None,
             is_planned: false,
             also_planned: Vec::new(),
@@ -72,6 +75,7 @@ impl Recorder {
 
     /// Says that the author has seen nothing beyond this version, as when their page lags.
     pub fn limit_to(&mut self, version: &Cut) {
+        self.is_limited |= !version.covers(&self.version);
         self.version.intersect(version);
     }
 
@@ -145,11 +149,15 @@ impl Recorder {
         let budget = if self.watched_since.is_some() { WATCHED_STEPS } else { BUDGET_STEPS };
         let steps = budget + STEPS_PER_CHAR * positions.len();
         let reader = &mut Reader::within(steps);
-        let examined =
-            is_one_document.then(|| self.examine(dossier, root, &positions, reader, &mut edits));
-        let Some(contributions) = examined.flatten() else {
+        let examined = is_one_document
+            .then(|| self.examine(dossier, root, (&positions, true), reader, &mut edits));
+        let Some(mut contributions) = examined.flatten() else {
             return [self.doubts(dossier, [first, last], &positions), edits].concat();
         };
+        for at in self.neighbours_beyond_unseen(dossier, root, &positions) {
+            let beyond = self.examine(dossier, root, (&(at..at + 1), false), reader, &mut edits);
+            contributions.extend(beyond.into_iter().flatten());
+        }
         // A doubt is judged by what it sees, so the records come first.
         let mut records = self.records(dossier, contributions);
         records.append(&mut edits);
@@ -157,12 +165,12 @@ impl Recorder {
     }
 
     /// Adds the marks that are due, and returns who has done what to the sentences there, unless
-    /// that could not all be read.
+    /// that could not all be read. Unless the positions `are_changed`, they are only next to a change.
     fn examine(
         &mut self,
         dossier: &Dossier,
         root: Char,
-        positions: &Range<u32>,
+        (positions, are_changed): (&Range<u32>, bool),
         reader: &mut Reader,
         marks: &mut Vec<Edit>,
     ) -> Option<Vec<(BranchId, Contribution)>> {
@@ -183,7 +191,7 @@ impl Recorder {
             let is_aware = changed.iter().all(|&(branch, Contribution { last_counted, .. })| {
                 last_counted.is_none_or(|(seq, _)| self.has_shown(dossier, branch, seq))
             });
-            let is_overtaken = self.is_overtaken(dossier, &changed);
+            let is_overtaken = are_changed && self.is_overtaken(dossier, &changed);
             self.count_as_planned(&stretch, &cells, &mut changed);
             contributions.extend(changed);
             let claims = stretch.claims.iter().map(|it| Contribution::of(dossier, it.1));
@@ -211,8 +219,7 @@ impl Recorder {
             } else if is_aware {
                 self.marks_due(&inquiry, root, &excerpt.positions(sentence), reader)?
             } else {
-                // An edit that is made unaware of some change cannot hide a collision with it.
-                Vec::new()
+                Vec::from_iter(self.doubt_of_the_unaware(&inquiry))
             };
             self.marked.extend((!due.is_empty()).then(|| inquiry.first()));
             marks.extend(due);
@@ -303,7 +310,7 @@ impl Recorder {
 
     /// A colleague's mark or choice may yet be excluded, and would then leave the author as a witness
     /// to whatever it covered. So the author signs a doubt beside it, unless they have done so already.
-    fn doubt_of_colleagues_note(&self, inquiry: &Inquiry) -> Option<Edit> {
+    pub(super) fn doubt_of_colleagues_note(&self, inquiry: &Inquiry) -> Option<Edit> {
         let Stretch { dossier, chars, notes, .. } = inquiry.stretch;
         let me = self.prev.map(|prev| dossier.graph.author(prev));
         let is_mine = |op| Some(dossier.graph.author(op)) == me;
@@ -318,7 +325,7 @@ impl Recorder {
     }
 
     /// The sides of a sentence, unless the author has just watched keystrokes cross in it.
-    fn sides_unless_crossing(&self, inquiry: &Inquiry) -> Option<Vec<Op>> {
+    pub(super) fn sides_unless_crossing(&self, inquiry: &Inquiry) -> Option<Vec<Op>> {
         let (stretch, dossier) = (inquiry.stretch, inquiry.stretch.dossier);
         let sides = inquiry.sides();
         let sights = Vec::from_iter(sides.iter().map(|&side| stretch.sight(side)));
@@ -443,14 +450,19 @@ impl Recorder {
         self.records(dossier, edits.into_iter().map(|it| Contribution::of(dossier, it)).collect())
     }
 
+    /// See [`Recorder::planned_on`].
+    pub(super) fn is_planned(&self) -> bool {
+        self.is_planned
+    }
+
     /// Whether the edits were planned on a text that lacked this one, as those of an import can be.
     pub(super) fn was_planned_without(&self, dossier: &Dossier, edit: Op) -> bool {
         let (branch, seq) = dossier.graph.position(edit);
-        self.is_planned && !self.has_shown(dossier, branch, seq)
+        self.is_planned && seq >= self.end_seen(dossier, branch, seq)
     }
 
     /// Whether the author has been shown the edit at a seq of a branch.
-    fn has_shown(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> bool {
+    pub(super) fn has_shown(&self, dossier: &Dossier, branch: BranchId, seq: u32) -> bool {
         seq < self.end_seen(dossier, branch, seq)
             || self.prev.is_some_and(|prev| seq < dossier.graph.end_reached(prev, branch))
     }

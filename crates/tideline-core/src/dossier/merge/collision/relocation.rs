@@ -46,6 +46,8 @@ pub(super) struct Rival {
     pub chars: Vec<Char>,
     /// If the copy has [stray letters](super::strays), a character of the lines that those belong to.
     pub strays_from: Option<Char>,
+    /// Whether they only wrote some of what was moved, and that has been excluded since. They have no wording.
+    pub is_excluded: bool,
 }
 
 impl Origins {
@@ -116,11 +118,37 @@ impl Inquiry<'_> {
                 let is_unheard = unseen.contains(&edit)
                     && !offered.contains(&edit)
                     && !dossier.spell(&chars).chars().eq(dossier.graph.chars(moved.copy.clone()))
-                    && !source.has_withdrawn_move(edit, moved.cut);
+                    && !source.has_withdrawn_move(edit, moved);
                 let (copy, source) = (copy.clone(), moved.first);
                 let strays_from = strays.as_ref().map(|it| it.origin);
-                origins.rivals.push(Rival { edit, is_unheard, copy, source, chars, strays_from });
+                let is_excluded = false;
+                origins.rivals.push(Rival {
+                    edit,
+                    is_unheard,
+                    copy,
+                    source,
+                    chars,
+                    strays_from,
+                    is_excluded,
+                });
             }
+            let excluded = source.excluded_writing_in(moved).filter(|it| !offered.contains(it));
+            // If that was a move too, the lines are back where they were, and have a card there.
+            let excluded = excluded.filter(|_| {
+                self.look_further();
+                !dossier.is_back_unchanged(moved)
+            });
+            origins.rivals.extend(excluded.filter(|_| origins.rivals.len() < limits::RIVALS).map(
+                |edit| Rival {
+                    edit,
+                    is_unheard: true,
+                    copy: copy.clone(),
+                    source: moved.first,
+                    chars: Vec::new(),
+                    strays_from: None,
+                    is_excluded: true,
+                },
+            ));
             let is_cut = |it: &Change| it.manner == Manner::AtOnce && it.op == moved.cut;
             let earlier = source.arrivals(source.rows_in(&all).filter(is_cut));
             moves.extend(earlier.into_iter().map(|it| (it, copy.clone(), offered.clone())));
@@ -158,6 +186,7 @@ impl Inquiry<'_> {
                 source: part.first,
                 chars: Vec::new(),
                 strays_from: None,
+                is_excluded: false,
             }));
         }
         rivals
@@ -176,6 +205,14 @@ impl Inquiry<'_> {
             replaced.end =
                 chars.iter().rposition(is_later).map_or(0, |it| it + 1).max(replaced.end);
         }
+        // A rival's text has no space at its ends, though a note may.
+        let is_spaced = |at: usize| !rival.chars.is_empty() && is_space(self.text[at]);
+        while replaced.len() > 1 && is_spaced(replaced.end - 1) {
+            replaced.end -= 1;
+        }
+        while replaced.len() > 1 && is_spaced(replaced.start) {
+            replaced.start += 1;
+        }
         // One of several lines goes with its newline.
         let [before, after] =
             [replaced.start.checked_sub(1), Some(replaced.end)].map(|it| self.text.get(it?));
@@ -191,15 +228,24 @@ impl Inquiry<'_> {
     pub fn wording_of(&self, rival: &Rival) -> Option<Wording> {
         let mut chars = Vec::from_iter(self.shown_cells().map(|cell| self.stretch.chars[cell]));
         let (dossier, Range { start, end }) = (self.stretch.dossier, self.replaced_by(rival)?);
+        // An earlier choice may have carried some of their words to either end of the copy.
+        let is_theirs = |&char: &Char| {
+            let mut moves = dossier.moves_into(char..char + 1).map(|it| it.1);
+            moves.any(|it| it.first != rival.source && rival.chars.contains(&it.first))
+        };
+        let runs =
+            [&chars[..start], &chars[end..]].into_iter().flat_map(|it| dossier.by_insertion(it));
+        if rival.is_excluded || runs.map(|it| &it[0]).any(is_theirs) {
+            return None;
+        }
         chars.splice(start..end, rival.chars.iter().copied());
-        let text = dossier.spell(&chars);
         let inner =
             common_ends(&String::from_iter(&self.text[start..end]), &dossier.spell(&rival.chars));
         let mut offsets = Vec::from_iter((0..self.text.len() as u32).map(Some));
         offsets.splice(start..end, inner.into_iter().map(|it| Some(it? + start as u32)));
         Some(Wording {
             authors: vec![self.stretch.dossier.graph.author(rival.edit)],
-            text,
+            text: dossier.spell(&chars),
             offsets,
             chars,
             elsewhere: Vec::new(),
@@ -290,6 +336,21 @@ impl<'a> Stretch<'a> {
         moves.into_values().take(limits::MOVES_FOLLOWED).collect()
     }
 
+    /// The insertion of the first letter that a move took from here, of those which counted for the mover and no longer do.
+    fn excluded_writing_in(&self, moved: &Move) -> Option<Op> {
+        let (dossier, all) = (self.dossier, 0..self.chars.len());
+        if self.counted_chars == all.end {
+            return None;
+        }
+        let cut = self.rows_in(&all).filter(|it| it.deletes && it.op == moved.cut);
+        let excluded = cut.flat_map(|it| it.cells).filter(|&cell| {
+            !dossier.counts_char(self.chars[cell])
+                && !is_space(self.letter(cell))
+                && dossier.had_seen(moved.cut, dossier.graph.origin(self.chars[cell]).0)
+        });
+        Some(dossier.graph.origin(self.chars[excluded.min()?]).0)
+    }
+
     /// The marks with sides that the author of an edit had seen.
     fn marks_before(&self, edit: Op) -> impl Iterator<Item = Op> {
         let has_sides = |op| self.dossier.sides_of(op).is_some_and(|it| !it.is_empty());
@@ -307,12 +368,20 @@ impl<'a> Stretch<'a> {
     }
 
     /// Whether this edit was the cut of a move from here, whose copy has been deleted in favour of that of a `rival`
-    /// cut. Of two people who move one sentence, each is the other's rival only while both copies show. But one who
+    /// move. Of two people who move one sentence, each is the other's rival only while both copies show. But one who
     /// deletes their own copy, unaware of the other, has simply deleted the sentence.
-    fn has_withdrawn_move(&self, edit: Op, rival: Op) -> bool {
+    fn has_withdrawn_move(&self, edit: Op, rival: &Move) -> bool {
         let (dossier, graph) = (self.dossier, &self.dossier.graph);
-        let is_unaware =
-            |&it: &Op| graph.author(it) == graph.author(edit) && !dossier.had_seen(it, rival);
+        // Only whoever claims what they delete has recorded all that they had seen, and so whether that included the paste.
+        let is_unaware = |deletion: Op, copy: Char| {
+            let is_claimed = |(_, claim): (_, Op)| {
+                graph.reaches(claim, deletion) && dossier.verdicts.counts(graph, claim)
+            };
+            graph.author(deletion) == graph.author(edit)
+                && (!dossier.had_seen(deletion, rival.cut)
+                    || !dossier.had_seen(deletion, graph.origin(rival.copy.start).0)
+                        && dossier.claims_at(copy..copy + 1).any(is_claimed))
+        };
         let mut moves = self.notes.iter().filter_map(|&(_, op)| dossier.move_of(op));
         moves.any(|it| {
             it.cut == edit
@@ -320,7 +389,7 @@ impl<'a> Stretch<'a> {
                 && (dossier.destination(it).is_some()
                     || !dossier.counts_char(it.first)
                     || !dossier.counted_deletions_of()(it.copy.start)
-                        .is_some_and(|it| it.iter().all(is_unaware)))
+                        .is_some_and(|all| all.iter().all(|&cut| is_unaware(cut, it.copy.start))))
         })
     }
 }
@@ -332,6 +401,32 @@ impl Dossier {
             Effect::Edit(Edit::Moved(moved)) if !moved.is_untraced() => Some(moved),
             _ => None,
         }
+    }
+
+    /// Whether the source of a move was the copy of an excluded move of lines, which read as they did before that, or have been dealt with.
+    fn is_back_unchanged(&self, moved: &Move) -> bool {
+        let paste = self.graph.origin(moved.first).1;
+        let notes = self
+            .collision_index
+            .copies
+            .of_lines
+            .range((paste.start, Op(0))..(moved.first + 1, Op(0)));
+        let note =
+            notes.rev().take(limits::SIDES).map(|it| it.1).find(|&it| self.had_seen(moved.cut, it));
+        note.is_some_and(|note| {
+            let Effect::Edit(Edit::MovedLines(Move { first, last, copy, .. })) =
+                self.graph.piece(note).effect()
+            else {
+                return false;
+            };
+            let (root, end) = (self.root_of(*first), self.position_after(*last));
+            let start = end.saturating_sub(copy.len() as u32);
+            let is_cut_again = |it: &Op| self.graph.author(*it) == self.graph.author(moved.cut);
+            self.is_settled(note)
+                || self.counted_deletions_of()(*last).is_some_and(|it| it.iter().any(is_cut_again))
+                || root == self.root_of(*last)
+                    && self.text_at(root, start..end).chars().eq(self.graph.chars(copy.clone()))
+        })
     }
 
     /// The origins of the sentence that a move has led to. A reader works them out once.
@@ -361,7 +456,7 @@ impl Dossier {
         self.counted_notes_at(start).filter_map(|op| self.sides_of(op)).flatten().copied()
     }
 
-    fn counted_notes_at(&self, char: Char) -> impl Iterator<Item = Op> {
+    pub(super) fn counted_notes_at(&self, char: Char) -> impl Iterator<Item = Op> {
         let notes = self.collision_index.marks.at(char..char + 1).map(|(_, op)| op);
         notes.filter(|&op| self.verdicts.counts(&self.graph, op))
     }

@@ -13,13 +13,16 @@ use super::{
     excerpt::Excerpt,
     inquiry::Inquiry,
     list::items_in,
+    moves::is_insertion,
     reader::Reader,
     sentence::sentences,
     stretch::{Contribution, Sight},
 };
 use crate::{
-    Author, Char, Dossier, Edit, Key, Move, Op, Passage, Refusal, dossier::passage::Kinship,
-    graph::BranchId, limits,
+    Author, Char, Dossier, Edit, Key, Move, Op, Passage, Refusal,
+    dossier::passage::Kinship,
+    graph::{BranchId, Piece},
+    limits,
 };
 
 /// What to sign before restoring some passages. It is planned beforehand, so that no save waits
@@ -43,11 +46,15 @@ pub(in crate::dossier) struct RestoredPart {
 
 impl Dossier {
     /// The parts of some excluded text. There are none if two copies of it would stand in one
-    /// sentence, since that sentence is then a collision without any note.
-    pub(in crate::dossier) fn restored_parts(&self, chars: &[Char]) -> Vec<RestoredPart> {
+    /// sentence, since that sentence is then a collision without any note. Two copies of a whole line may each have a line.
+    pub(in crate::dossier) fn restored_parts(
+        &self,
+        chars: &[Char],
+        is_line: bool,
+    ) -> Vec<RestoredPart> {
         let letters = Vec::from_iter(self.spell(chars).chars());
         let all = sentences(&letters);
-        if all.len() < 2 && sentences(&letters.repeat(2)).len() < 2 {
+        if !is_line && all.len() < 2 && sentences(&letters.repeat(2)).len() < 2 {
             return Vec::new();
         }
         let part = |Range { start, end }: Range<usize>, is_run| RestoredPart {
@@ -327,7 +334,16 @@ impl Inquiry<'_> {
                 *last = row.last().1.max(*last);
             }
         }
-        lasts.into_values().take(limits::SIDES / 2).collect()
+        // What was typed for a deletion may hang just beyond those cells.
+        let graph = &stretch.dossier.graph;
+        let with_replacement = |op: Op| {
+            let (id, seq) = graph.position(op);
+            let later = graph.pieces_on(id, seq + 1..graph.branch(id).seqs.end);
+            let next = later.take(limits::SIDES).find(|it| !it.is_note());
+            let replaces = |it: &Piece| !is_insertion(&graph.piece(op)) && is_insertion(it);
+            next.filter(replaces).map_or(op, |it| it.first())
+        };
+        lasts.into_values().take(limits::SIDES / 2).map(with_replacement).collect()
     }
 
     /// The cells of the sentences here that will hold restored text, once some cells are shown or hidden.

@@ -1,16 +1,15 @@
 //! What each author has said they had seen of each colleague's log: a sparse version vector that
 //! [`Edit::Seen`] revises, and that every edit inherits along `prev`.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 use crate::{
-    Dossier, Edit, Key, Log, Op,
+    Dossier, Edit, Key, Log, Op, Refusal,
+    codec::{Put, Reader},
     graph::{BranchId, Effect, Graph, Piece},
     limits,
-    storable::store_fields,
+    shelved::{Shelf, Shelvable, Shelves, Writer},
+    storable::{Storable, store_fields},
 };
 
 /// How many records are indexed at once. A keystroke may be waiting for that.
@@ -19,6 +18,8 @@ const PAGE: usize = 512;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sightings {
     by_branch: Vec<Arc<OnBranch>>,
+    /// The pages that a snapshot held. To build one again would read a thousand others, from all over the history.
+    shelf: Shelf<Sighting>,
 }
 
 /// The records on one branch. They are numbered along `prev`, from the start of the log.
@@ -30,15 +31,62 @@ struct OnBranch {
     first_number: u32,
     /// Each of its records, with its seq.
     records: Vec<(u32, Op)>,
-    /// What each [`PAGE`] of those records says. Most are never asked, so each is built when it is.
-    pages: OnceLock<Vec<OnceLock<BTreeSet<Sighting>>>>,
+    /// One for each [`PAGE`] of those.
+    pages: Vec<Page>,
 }
 
-/// The first branch of a colleague's log, the number of a record, and a tip of that log which the record
-/// names. No tip means nothing at all.
-type Sighting = (BranchId, u32, Option<Op>);
+/// What some records say, in order. Most are never asked, so it is built when it is.
+#[derive(Clone, Debug, Default)]
+struct Page {
+    whole: OnceLock<Arc<[Sighting]>>,
+    /// How many of its records had been indexed when the last came, and where that is.
+    beginning: Option<(usize, Beginning)>,
+}
 
-store_fields!(Sightings { by_branch });
+#[derive(Clone, Debug)]
+enum Beginning {
+    Built(Arc<[Sighting]>),
+    Shelved(usize),
+}
+
+/// What one record says of one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Sighting {
+    /// The first branch of that log, above the number of the record.
+    key: u64,
+    /// The position of a tip that the record names. No tip means nothing at all.
+    tip: Option<(BranchId, u32)>,
+}
+
+impl Shelvable for Sighting {
+    fn store_all(sightings: &[Self], out: &mut Vec<u8>) {
+        let mut last = 0;
+        out.put_list(sightings, |&Self { key, tip }, out| {
+            let (log, last_log) = ((key >> 32) as u32, (last >> 32) as u32);
+            let number = key as u32 - if log == last_log { last as u32 } else { 0 };
+            (log - last_log, number, tip.map_or(0, |(branch, _)| 1 + branch.0 - log)).store(out);
+            tip.inspect(|(_, seq)| seq.store(out));
+            last = key;
+        });
+    }
+
+    fn load_all(_: usize, from: &mut Reader) -> Result<Vec<Self>, Refusal> {
+        let (mut log, mut number) = (0, 0);
+        from.list(usize::MAX, "a snapshot", |from| {
+            let (logs, numbers, branch): (u32, u32, u32) = Storable::load(from)?;
+            (log, number) = (log + logs, numbers + if logs == 0 { number } else { 0 });
+            let seq = (branch > 0).then(|| from.number()).transpose()?;
+            let tip = seq.map(|seq| (BranchId(log + branch - 1), seq));
+            Ok(Self { key: key(BranchId(log), number), tip })
+        })
+    }
+}
+
+fn key(log: BranchId, number: u32) -> u64 {
+    u64::from(log.0) << 32 | u64::from(number)
+}
+
+store_fields!(Sightings { by_branch; shelf });
 store_fields!(OnBranch { earlier, first_number, records; pages });
 
 impl OnBranch {
@@ -47,16 +95,21 @@ impl OnBranch {
         self.first_number + self.records.partition_point(|&(it, _)| it <= seq) as u32
     }
 
-    /// The page with the last record before number `end`, and the number of its first record.
-    fn page_before(&self, graph: &Graph, end: u32) -> (&BTreeSet<Sighting>, u32) {
-        let pages = self.pages.get_or_init(|| vec![OnceLock::new(); self.records.len() / PAGE + 1]);
-        let index = (end - self.first_number).saturating_sub(1) as usize / PAGE;
-        let start = self.first_number + (index * PAGE) as u32;
-        let page = pages[index].get_or_init(|| {
-            let records = (start..).zip(self.records[index * PAGE..].iter().take(PAGE));
-            records.flat_map(|(number, &(_, record))| sightings_in(graph, record, number)).collect()
-        });
-        (page, start)
+    /// One of its pages, from as much of it as has been built before.
+    fn build(&self, graph: &Graph, shelf: &Shelf<Sighting>, index: usize) -> Arc<[Sighting]> {
+        let (done, mut all) = match &self.pages[index].beginning {
+            Some((done, Beginning::Built(all))) => (*done, all.to_vec()),
+            Some((done, Beginning::Shelved(page))) => {
+                (*done, shelf.decode(*page..page + 1).flatten().collect())
+            }
+            None => (0, Vec::new()),
+        };
+        let rest = index * PAGE + done..self.records.len().min((index + 1) * PAGE);
+        let records = (self.first_number + rest.start as u32..).zip(&self.records[rest]);
+        all.extend(records.flat_map(|(number, &(_, record))| sightings_in(graph, record, number)));
+        // The stable sort takes one pass over what is in order already.
+        all.sort();
+        all.into()
     }
 }
 
@@ -66,10 +119,13 @@ fn sightings_in(graph: &Graph, record: Op, number: u32) -> impl Iterator<Item = 
         Effect::Edit(Edit::Seen { tips, forgotten }) => (&tips[..], &forgotten[..]),
         _ => Default::default(),
     };
-    let seen = tips
-        .iter()
-        .map(move |&tip| (graph.branch(graph.position(tip).0).first_of_log, number, Some(tip)));
-    seen.chain(forgotten.iter().filter_map(move |&key| Some((log_of(graph, key)?, number, None))))
+    let seen = tips.iter().map(move |&tip| {
+        let position = graph.position(tip);
+        let key = key(graph.branch(position.0).first_of_log, number);
+        Sighting { key, tip: Some(position) }
+    });
+    let logs = forgotten.iter().filter_map(|&colleague| log_of(graph, colleague));
+    seen.chain(logs.map(move |log| Sighting { key: key(log, number), tip: None }))
 }
 
 fn log_of(graph: &Graph, colleague: Key) -> Option<BranchId> {
@@ -77,6 +133,48 @@ fn log_of(graph: &Graph, colleague: Key) -> Option<BranchId> {
 }
 
 impl Sightings {
+    pub fn write_pages(&self, graph: &Graph, writer: &mut Writer) {
+        let mut bytes = Vec::new();
+        for branch in &self.by_branch {
+            for (index, page) in branch.pages.iter().enumerate() {
+                let whole = page.whole.get().cloned();
+                bytes.clear();
+                Sighting::store_all(
+                    &whole.unwrap_or_else(|| branch.build(graph, &self.shelf, index)),
+                    &mut bytes,
+                );
+                writer.write_page(&bytes);
+            }
+        }
+        writer.end_list();
+    }
+
+    pub fn find_pages(&mut self, shelves: &mut Shelves) -> Result<(), Refusal> {
+        let mut numbers = 0..;
+        for branch in self.by_branch.iter_mut().map(Arc::make_mut) {
+            let pages = branch.records.chunks(PAGE).zip(&mut numbers);
+            let beginnings =
+                pages.map(|(records, it)| Some((records.len(), Beginning::Shelved(it))));
+            branch.pages =
+                beginnings.map(|beginning| Page { beginning, ..Page::default() }).collect();
+        }
+        self.shelf = shelves.next()?;
+        Ok(())
+    }
+
+    /// The page with a branch's last record before number `end`, and the number of its first record.
+    fn page_before<'a>(
+        &self,
+        graph: &Graph,
+        branch: &'a OnBranch,
+        end: u32,
+    ) -> (&'a [Sighting], u32) {
+        let index = (end - branch.first_number).saturating_sub(1) as usize / PAGE;
+        let build = || branch.build(graph, &self.shelf, index);
+        let page = branch.pages.get(index).map(|it| &**it.whole.get_or_init(build));
+        (page.unwrap_or_default(), branch.first_number + (index * PAGE) as u32)
+    }
+
     pub fn take_in(&mut self, graph: &Graph, piece: &Piece, effect: &Effect) {
         if piece.branch().index() == self.by_branch.len() {
             let prev = graph.prev(piece.first()).map(|prev| graph.position(prev));
@@ -93,15 +191,10 @@ impl Sightings {
             let branch = Arc::make_mut(&mut self.by_branch[piece.branch().index()]);
             let place = branch.records.len();
             branch.records.push((piece.seqs().start, piece.first()));
-            if let Some(pages) = branch.pages.get_mut() {
-                pages.resize_with(place / PAGE + 1, OnceLock::new);
-                if let Some(page) = pages[place / PAGE].get_mut() {
-                    page.extend(sightings_in(
-                        graph,
-                        piece.first(),
-                        branch.first_number + place as u32,
-                    ));
-                }
+            branch.pages.resize_with(place / PAGE + 1, Page::default);
+            let page = &mut branch.pages[place / PAGE];
+            if let Some(built) = page.whole.take() {
+                page.beginning = Some((place % PAGE, Beginning::Built(built)));
             }
         }
     }
@@ -115,46 +208,47 @@ impl Sightings {
         colleague: Key,
         records: u32,
     ) -> impl Iterator<Item = Op> {
+        let of_log = move |log| self.tips_of_log(graph, graph.position(edit), log, records);
         log_of(graph, colleague)
             .into_iter()
-            .flat_map(move |log| self.tips_of_log(graph, edit, log, records))
+            .flat_map(of_log)
+            .map(|(id, seq)| graph.branch(id).op_at(seq))
     }
 
     fn tips_of_log(
         &self,
         graph: &Graph,
-        edit: Op,
+        (id, seq): (BranchId, u32),
         log: BranchId,
         records: u32,
-    ) -> impl Iterator<Item = Op> {
-        let (id, seq) = graph.position(edit);
+    ) -> impl Iterator<Item = (BranchId, u32)> {
         let mut branch = &self.by_branch[id.index()];
         let mut end = branch.reached_from(seq);
         let oldest = end.saturating_sub(records);
-        let mut found = loop {
-            let (page, start) = branch.page_before(graph, end);
-            let earlier = page.range(..(log, end, None)).rev();
-            let mut named = earlier.take_while(move |it| it.0 == log && it.1 >= oldest).peekable();
+        let (earlier, latest) = loop {
+            let (page, start) = self.page_before(graph, branch, end);
+            let earlier = &page[..page.partition_point(|it| it.key < key(log, end))];
+            let latest = earlier.last().map(|it| it.key).filter(|&it| it >= key(log, oldest));
             match branch.earlier {
-                _ if named.peek().is_some() || start <= oldest => break named,
+                _ if latest.is_some() || start <= oldest => break (earlier, latest),
                 _ if start > branch.first_number => end = start,
                 Some(earlier) => (end, branch) = (start, &self.by_branch[earlier.index()]),
-                None => break named,
+                None => break (earlier, latest),
             }
         };
-        let latest = found.peek().map(|&&(_, number, _)| number);
-        found.take_while(move |it| Some(it.1) == latest).filter_map(|it| it.2)
+        earlier.iter().rev().take_while(move |it| Some(it.key) == latest).filter_map(|it| it.tip)
     }
 
     /// The end of the seqs on a branch that the author of `edit` had seen on making it.
     pub fn horizon(&self, graph: &Graph, edit: Op, branch: BranchId) -> u32 {
-        let tips = self.tips_of_log(
-            graph,
-            edit,
-            graph.branch(branch).first_of_log,
-            limits::RECORDS_IN_FORCE,
-        );
-        tips.chain([edit]).map(|tip| graph.end_reached(tip, branch)).max().unwrap_or(0)
+        self.horizon_from(graph, graph.position(edit), branch)
+    }
+
+    /// The same for the edit at a position.
+    pub fn horizon_from(&self, graph: &Graph, edit: (BranchId, u32), branch: BranchId) -> u32 {
+        let log = graph.branch(branch).first_of_log;
+        let tips = self.tips_of_log(graph, edit, log, limits::RECORDS_IN_FORCE);
+        tips.chain([edit]).map(|tip| graph.end_reached_from(tip, branch)).max().unwrap_or(0)
     }
 }
 

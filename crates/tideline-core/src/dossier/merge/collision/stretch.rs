@@ -57,6 +57,8 @@ pub(super) struct Contribution {
 pub(super) struct Sight<'a> {
     pub edit: Op,
     pub stretch: &'a Stretch<'a>,
+    /// That of the edit.
+    position: (BranchId, u32),
     horizons: Vec<OnceCell<u32>>,
 }
 
@@ -136,11 +138,28 @@ impl<'a> Stretch<'a> {
         let (graph, mut start) = (&self.dossier.graph, chars.start);
         while start < chars.end {
             let (first, made) = graph.origin(start);
-            let (manner, end) = match made.len() {
+            let (mut manner, mut end) = match made.len() {
                 1 => (Manner::Forward, graph.run_around(start).end.min(chars.end)),
                 _ => (Manner::AtOnce, made.end.min(chars.end)),
             };
-            self.add_change(first, manner, false, start - chars.start..end - chars.start, reader)?;
+            let ops = first..Op(first.0 + if made.len() == 1 { end - start } else { 1 });
+            let mut echoes = Vec::new();
+            match self.dossier.review.shared_insertion(graph, ops) {
+                Some((op, more)) if op == first => {
+                    (manner, end, echoes) = (Manner::AtOnce, made.end.min(chars.end), more);
+                }
+                Some((op, _)) => end = start + op.0 - first.0,
+                None => {}
+            }
+            for (op, deletes) in [(first, false)].into_iter().chain(echoes) {
+                self.add_change(
+                    op,
+                    manner,
+                    deletes,
+                    start - chars.start..end - chars.start,
+                    reader,
+                )?;
+            }
             start = end;
         }
         Some(())
@@ -274,7 +293,13 @@ impl<'a> Stretch<'a> {
     }
 
     pub fn sight(&self, edit: Op) -> Sight<'_> {
-        Sight { edit, stretch: self, horizons: vec![OnceCell::new(); self.branches.len()] }
+        let position = self.dossier.graph.position(edit);
+        Sight {
+            edit,
+            stretch: self,
+            position,
+            horizons: vec![OnceCell::new(); self.branches.len()],
+        }
     }
 
     /// How it reads to someone who has seen each of its branches up to a seq.
@@ -330,7 +355,7 @@ impl Sight<'_> {
     pub fn horizon(&self, slot: usize) -> u32 {
         let Stretch { dossier, branches, .. } = self.stretch;
         let sightings = &dossier.collision_index.sightings;
-        let horizon = || sightings.horizon(&dossier.graph, self.edit, branches[slot]);
+        let horizon = || sightings.horizon_from(&dossier.graph, self.position, branches[slot]);
         *self.horizons[slot].get_or_init(horizon)
     }
 

@@ -156,7 +156,7 @@ impl<'a> Trail<'a> {
 
     /// A character if it shows or was never moved; or else its copy, or the copy of that, preferring one
     /// that shows. There is none if the steps have run out.
-    pub(super) fn follow(&mut self, char: Char) -> Option<Char> {
+    pub fn follow(&mut self, char: Char) -> Option<Char> {
         self.copies_of(char)?.pop()
     }
 
@@ -271,7 +271,7 @@ impl Dossier {
     }
 
     /// Whether the insertion of a character counts.
-    pub(super) fn counts_char(&self, char: Char) -> bool {
+    pub(in crate::dossier) fn counts_char(&self, char: Char) -> bool {
         self.text.visibility.is_inserted(char)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use super::inquiry::fingerprint_of;
 use crate::{
-    Attribute, Char, Dossier, Edit, Move, RepeatedText,
+    Attribute, Char, Dossier, Edit, Move, OpId, RepeatedText,
     dossier::formatting::Layers,
     graph::Effect,
     limits,
@@ -19,15 +19,17 @@ use crate::{
 impl Dossier {
     /// Each line that a document has twice for that reason, after the root of the document and in reading order.
     pub fn lines_moved_twice(&self) -> Vec<(Char, RepeatedText)> {
-        let moves = Vec::from_iter(self.all_moves().map(|it| it.2));
+        let mut lineages = BTreeMap::<Char, Vec<(OpId, &Move)>>::new();
+        for (id, _, moved) in self.all_moves() {
+            if self.start_of_copy(&moved.copy).is_some() && self.begins_alike(moved) {
+                lineages.entry(self.origin_of(moved.first)).or_default().push((id, moved));
+            }
+        }
         let (mut found, mut layers) = (BTreeMap::new(), Layers::new(self));
-        for rivals in moves.chunk_by(|one, next| one.first == next.first).filter(|it| it.len() > 1)
-        {
-            let copies = rivals.iter().take(limits::RIVALS).filter_map(|&moved| {
-                let onward = |it: &&Move| Some(self.moves_out_of(it.copy.clone()).next()?.1);
-                let moves = std::iter::successors(Some(moved), onward).take(limits::MOVES_FOLLOWED);
-                let mut sure = moves.take_while(|it| self.begins_alike(it));
-                let char = sure.find_map(|it| self.start_of_copy(&it.copy))?;
+        for mut rivals in lineages.into_values().filter(|it| it.len() > 1) {
+            rivals.sort_unstable_by_key(|it| it.0);
+            let copies = rivals.iter().take(limits::RIVALS).filter_map(|&(_, moved)| {
+                let char = self.start_of_copy(&moved.copy)?;
                 let line = self.line_around(char);
                 (line.start == self.position_of(char)).then(|| (self.root_of(char), line, moved))
             });
@@ -39,7 +41,8 @@ impl Dossier {
                 let is_wanted = pair.iter().all(|it| self.was_kept(it.2))
                     || second
                         .any(|it| layers.value_at(Attribute::GONE, it) == RepeatedText::WANTED);
-                if !is_wanted && are_alike(copies.clone().map(|it| self.text_at(root, it))) {
+                let [one, other] = copies.clone().map(|it| self.text_at(root, it));
+                if !is_wanted && are_alike([&one, &other]) {
                     let place = (root, copies[1].start);
                     found.insert(
                         place,
@@ -87,8 +90,8 @@ impl Dossier {
 }
 
 /// Whether two lines begin with one word, and each has at least half of its words in common with the other.
-pub(super) fn are_alike(lines: [String; 2]) -> bool {
-    let [one, other] = lines.each_ref().map(|it| it.split_whitespace());
+pub(super) fn are_alike(lines: [&str; 2]) -> bool {
+    let [one, other] = lines.map(str::split_whitespace);
     let [ones, others] = [one.clone(), other.clone()].map(BTreeSet::from_iter);
     one.take(1).eq(other.take(1))
         && 2 * ones.intersection(&others).count() >= ones.len().max(others.len())

@@ -235,7 +235,7 @@ impl<'a> Vetting<'a> {
         // An undo types a line again with no note.
         let is_original = |other: &Vec<Letter>| {
             other.first().is_some_and(|it| it.kept.is_none())
-                && are_alike([self.spell(other), self.spell(letters)])
+                && are_alike([&self.spell(other), &self.spell(letters)])
         };
         kin.iter().any(|&it| self.stays(it, lines))
             || lines.values().any(is_original)

@@ -4,6 +4,7 @@ use std::{cell::LazyCell, collections::BTreeSet};
 
 use super::{
     change::{Cells, Change, hull, overlap},
+    fitness::Fitness,
     inquiry::Inquiry,
     loss::Loss,
     reader::Reader,
@@ -40,17 +41,29 @@ impl Inquiry<'_> {
         reader: &mut Reader,
     ) -> Vec<Wording> {
         let here = sides.iter().zip(self.cells_of_all(sides, losses, reader));
-        let here = here.map(|(side, cells)| (self.wording(side, cells), side.edit, None));
-        let moved = rivals.iter().filter_map(|it| Some((self.wording_of(it)?, it.edit, Some(it))));
+        let here =
+            here.map(|(side, cells)| (self.wording(side, cells), side.edit, Some(side), None));
+        let moved =
+            rivals.iter().filter_map(|it| Some((self.wording_of(it)?, it.edit, None, Some(it))));
         let all = Vec::from_iter(here.chain(moved));
         let edits = Vec::from_iter(all.iter().map(|it| it.1));
+        let fitness = self.stretch.dossier.has_moves().then(|| Fitness::of(self));
         let (vetting, mut wordings) =
             (LazyCell::new(|| Vetting::of(self, &edits)), Vec::<Wording>::new());
         let has_lines = self.cells.clone().any(|it| self.is_head(it));
-        for (wording, side, rival) in all {
+        for (wording, side, sight, rival) in all {
             let is_of_lines = has_lines || wording.text.is_empty() || wording.text.contains('\n');
             let mended = is_of_lines.then(|| vetting.as_ref()?.mended(&wording, side, rival));
-            let wording = mended.flatten().unwrap_or(wording);
+            let mut wording = mended.flatten().unwrap_or(wording);
+            if let Some(rival) = rival {
+                wording = self.without_outliving(wording, rival);
+            }
+            if sight
+                .zip(fitness.as_ref())
+                .is_some_and(|(it, fitness)| !fitness.admits(it, &wording))
+            {
+                continue;
+            }
             match wordings.iter_mut().find(|it| it.text == wording.text) {
                 Some(same) if same.authors.contains(&wording.authors[0]) => {}
                 Some(same) => same.authors.extend(wording.authors),

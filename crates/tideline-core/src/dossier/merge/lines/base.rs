@@ -31,6 +31,10 @@ impl<'a> Base<'a> {
         self.view.counts(self.dossier.graph.origin(char).0)
     }
 
+    pub fn shows(&self, char: Char) -> bool {
+        self.view.shows(char)
+    }
+
     /// As many characters at some positions as there are, in stretches.
     pub fn chars(&self, positions: Range<u32>) -> impl Iterator<Item = Range<Char>> {
         let present = if self.past.is_none() { positions.clone() } else { 0..0 };

@@ -36,7 +36,9 @@ struct Line {
     start: u32,
     /// Whether it would not be there at all, had its authors worked in turn.
     is_left_over: bool,
-    /// Whether that is so if it is blank, since only an excluded edit gave its head a purpose.
+    /// If it was split from a line that was dropped meanwhile, that deletion.
+    dropping: Option<Op>,
+    /// Whether it is left over if it is blank, since only an excluded edit gave its head a purpose.
     is_spare: bool,
     orphans: Option<(Range<u32>, Char)>,
     /// The head of the words that follow those.
@@ -120,6 +122,7 @@ impl Line {
             head,
             start,
             is_left_over: false,
+            dropping: None,
             is_spare: false,
             orphans: None,
             head_of_rest: None,
@@ -131,6 +134,14 @@ impl Search<'_> {
     fn pass_letter(&mut self, char: Char) {
         if self.cause.is_some() && self.gone.value_at(char) == Orphans::KEPT {
             self.set_cause(None);
+        }
+        // Whoever writes in such a line knowing of that deletion, as a choice does, means it to be there. So did
+        // whoever added it whole, and it has this head only for having been pushed down from the top.
+        let is_meant = |deletion| {
+            self.dossier.had_seen(self.typing_of(char), deletion) || self.is_of_whole_line(char)
+        };
+        if self.line.dropping.is_some_and(is_meant) {
+            (self.line.is_left_over, self.line.dropping) = (false, None);
         }
         self.words.extend(self.cause.map(|_| char));
         self.position += 1;
@@ -145,7 +156,7 @@ impl Search<'_> {
             && [above, head].iter().all(|&it| self.gone.value_at(it) == Orphans::HOUSED)
             && self.dossier.are_concurrent([above, head].map(|it| self.typing_of(it)));
         self.line.is_left_over |= is_headless || is_doubled;
-        let splits_dropped = self.dropping_of(head).is_some_and(|deletion| {
+        let dropping = self.dropping_of(head).filter(|&deletion| {
             !self.dossier.graph.is_in_lines(head)
                 && self.dossier.are_concurrent([deletion, self.typing_of(head)])
         });
@@ -157,14 +168,17 @@ impl Search<'_> {
         let is_spare = is_dropped || self.stand_ins.contains(&head);
         self.end_line();
         self.position += 1;
-        self.line =
-            Line { is_left_over: splits_dropped, is_spare, ..Line::at(head, self.position) };
+        let is_left_over = dropping.is_some();
+        self.line = Line { is_left_over, dropping, is_spare, ..Line::at(head, self.position) };
     }
 
     fn pass_hidden_head(&mut self, head: Char) {
         let dossier = self.dossier;
         if !dossier.text.visibility.is_inserted(head) {
             return self.pass_excluded_head(head);
+        }
+        if dossier.review.is_spare_char(&dossier.graph, head) {
+            return;
         }
         let seam = self.seams.format_at(head).map(|it| (it, dossier.value_of(it)));
         match (self.dropping_of(head), seam) {
@@ -233,6 +247,8 @@ impl Search<'_> {
                 self.line.head = head;
             }
         } else if let Some(&(cause, home)) = self.before_excluded.get(&head) {
+            // If it was restored, its words have a head again.
+            let cause = cause.filter(|_| !is_deleted || self.position > self.line.start);
             // The split is undone, but a line that was added among the excluded ones now comes before its words.
             let is_restyled = self.styles.value_at(home) != self.styles.value_at(self.line.head);
             self.set_cause(cause.or((is_restyled && !is_deleted).then_some(Cause::of(home, None))));
@@ -299,7 +315,7 @@ impl Search<'_> {
 
     fn end_line(&mut self) {
         self.set_cause(None);
-        let Line { head, start, is_left_over, is_spare, ref orphans, head_of_rest } = self.line;
+        let Line { head, start, is_left_over, is_spare, ref orphans, head_of_rest, .. } = self.line;
         let is_left_over = is_left_over || is_spare && start == self.position;
         let style_of = |home: Char| match self.styles.value_at(home) {
             // An excluded line's style is excluded with it.
@@ -316,7 +332,9 @@ impl Search<'_> {
             }),
             Some((positions, home)) => {
                 let style_of_rest = head_of_rest.map(|it| self.styles.value_at(it));
+                let first = self.dossier.char_at(self.root, positions.start);
                 Some(Orphans {
+                    are_owed: first.is_some_and(|it| self.is_of_whole_line(it)),
                     positions,
                     style: Some(style_of(home)),
                     style_of_rest,
@@ -325,6 +343,15 @@ impl Search<'_> {
             }
             None => None,
         });
+    }
+
+    /// Whether a letter came with a line of its own: one that was added whole, or excluded and then restored.
+    fn is_of_whole_line(&self, char: Char) -> bool {
+        let dossier = self.dossier;
+        let is_restored =
+            |it: &crate::Move| it.copy.start == char && !dossier.counts_char(it.first);
+        dossier.graph.is_in_lines(char)
+            || dossier.moves_into(char..char + 1).any(|it| is_restored(it.1))
     }
 
     fn dropping_of(&self, head: Char) -> Option<Op> {
@@ -353,7 +380,7 @@ impl Dossier {
 
     /// The edit that a record is about, which is the last before it that is no note. Colleagues' logs say
     /// whether they had seen that edit, and not whether they had seen the record.
-    pub(super) fn deletion_before(&self, record: Op) -> Op {
+    pub(in crate::dossier) fn deletion_before(&self, record: Op) -> Op {
         let earlier = std::iter::successors(Some(record), |&it| self.graph.prev(it));
         earlier.take(limits::SIDES).find(|&it| !self.graph.piece(it).is_note()).unwrap_or(record)
     }

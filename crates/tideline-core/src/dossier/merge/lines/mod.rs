@@ -11,11 +11,13 @@
 
 mod base;
 mod concerns;
+mod displacing;
 mod homeless;
 mod numbers;
 mod page;
 mod plan;
 mod restoring;
+mod retyping;
 mod signing;
 mod spacing;
 mod styles;
@@ -91,6 +93,8 @@ struct Part {
     /// What becomes of the heads that it deletes.
     records: Vec<Stamp>,
     lines: Option<Lines>,
+    /// The deleted words that its ordinary text [types again](retyping).
+    retyped: Vec<Char>,
 }
 
 /// Whole lines to add.

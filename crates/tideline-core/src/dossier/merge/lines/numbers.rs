@@ -5,16 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::styles::{Numbered, continuation_of, depth_of};
+use super::{
+    JOINED,
+    styles::{Numbered, continuation_of, depth_of},
+};
 use crate::{
     Attribute, Char, Dossier, Op, RivalFormats, dossier::formatting::Layer, graph::Effect, limits,
 };
-
-/// The styles of the items that count from the start, by depth.
-const UNPINNED: [&str; 9] = [
-    "number 0", "number 1", "number 2", "number 3", "number 4", "number 5", "number 6", "number 7",
-    "number 8",
-];
 
 /// A line that shows, or one that is recorded as dropped.
 #[derive(Clone, Copy)]
@@ -64,6 +61,7 @@ impl Dossier {
         found.extend(self.style_lost_at_the_top(root, &styles, &shown));
         found.extend(self.lost_starts(&all));
         found.extend(self.strayed_sub_clauses(&all));
+        found.extend(self.styles_of_joined_lines(root, &shown));
         if !found.is_empty() {
             // A line that a move left behind is offered where its clause went.
             let remains = self.remains_of_moves();
@@ -290,8 +288,8 @@ impl Dossier {
                     self.graph.is_in_lines(it.head).then(|| self.graph.origin(it.head).0)
                 })
             };
-            let mut changes = parent
-                .filter_map(|(it, depth)| Some((change(it)?, *UNPINNED.get(usize::from(depth))?)));
+            let mut changes =
+                parent.filter_map(|(it, _)| Some((change(it)?, continuation_of(it.style))));
             if line.dropping.is_none()
                 && let Some((change, style)) =
                     changes.find(|it| self.is_styled_apart_from(line, it.0))
@@ -299,6 +297,45 @@ impl Dossier {
                 found.push(self.dispute_over(line, style, change));
             }
             parents.push((line, depth));
+        }
+        found
+    }
+
+    /// New lines that were styled like the line below them, while a colleague joined that to one of another
+    /// style. As long as any of its words show, those are marked instead.
+    fn styles_of_joined_lines<'a>(
+        &'a self,
+        root: Char,
+        shown: &[Line<'a>],
+    ) -> Vec<RivalFormats<'a>> {
+        let (view, mut found) = (self.now(), Vec::new());
+        let seams = Layer::new(&view, root, Attribute::SEAM);
+        // The index of the line in which a character lies.
+        let line_of = |char: Char| {
+            let slot = self.position_of(char) + u32::from(view.shows(char));
+            shown.partition_point(|it| it.slot <= slot).saturating_sub(1)
+        };
+        for record in seams.formats().filter(|&it| self.value_of(it) == JOINED) {
+            let Some(join) = self.format_of(record) else { continue };
+            let ([upper, lower], joining) =
+                ([join.first, join.last].map(line_of), self.deletion_before(record));
+            let (Some(upper_line), Some(line)) = (shown.get(upper), shown.get(lower)) else {
+                continue;
+            };
+            let (style, rest) = (
+                continuation_of(upper_line.style),
+                self.char_at(root, self.position_of(join.last)),
+            );
+            if upper < lower
+                && rest.is_none_or(|it| self.is_newline(it))
+                && self.graph.is_in_lines(line.head)
+                && self.are_concurrent([joining, self.graph.origin(line.head).0])
+                && line.format.is_none_or(|it| !self.had_seen(it, joining))
+                && line.style != style
+                && !style.starts_with("heading ")
+            {
+                found.push(self.dispute_over(line, style, joining));
+            }
         }
         found
     }

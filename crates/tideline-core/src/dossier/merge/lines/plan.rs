@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     Change, GONE, JOINED, LEAD, LinePlace, Lines, Part, Place, Rewrite, Stamp, Styling, base::Base,
-    length, page::Page, styles::Styles,
+    displacing::MovedLines, length, page::Page, styles::Styles,
 };
 use crate::{
     ActError, Anchor, Attribute, Char, Dossier, Spans, View, dossier::formatting::Layer,
@@ -124,14 +124,19 @@ impl Base<'_> {
             last_added: None,
         };
         let (mut added, mut removed) = (0, 0);
-        for Change { at, delete, insert } in joined(changes, base.length)? {
+        let changes = joined(changes, base.length)?;
+        let moved = MovedLines::among(base, &changes, styling);
+        for Change { at, delete, insert } in changes {
             let (old, end) = (String::from_iter(base.letters(at..at + delete)), at + delete);
             let is_newline =
                 |at: u32| base.char_at(at).is_none_or(|it| self.dossier.is_newline(it));
             let has_lines = old.contains('\n') || insert.contains('\n');
             let starts_line = has_lines && at.checked_sub(1).is_none_or(is_newline);
             let ends_line = has_lines && is_newline(end);
-            planner.styles.note_change(starts_line.then_some(at), at + added - removed, &insert);
+            let displacing = moved.displacing(base, at, [&old, &insert]);
+            let line =
+                (starts_line || displacing.as_ref().is_some_and(|it| it.0 < at)).then_some(at);
+            planner.styles.note_change(line, at + added - removed, &insert);
             planner.plain_anchor = base.anchor_at(at);
             let keeps_last = starts_line && ends_line && old.starts_with('\n') && {
                 let styles = &planner.layers[&Attribute::PARAGRAPH];
@@ -143,7 +148,10 @@ impl Base<'_> {
                 first != last && asked.last().is_some_and(|it| it.2 == last)
             };
             let stroke = Stroke { at, old: &old, new: &insert, starts_line, ends_line, keeps_last };
-            stroke.halves().for_each(|it| planner.plan(it));
+            match &displacing {
+                Some((at, [old, new])) => planner.displace(Stroke { at: *at, old, new, ..stroke }),
+                None => stroke.halves().for_each(|it| planner.plan(it)),
+            }
             (added, removed) = (added + length(&insert), removed + delete);
         }
         Ok(planner.finish(formats))
@@ -217,6 +225,13 @@ impl Planner<'_> {
             }
             _ => self.change_below(stroke),
         };
+        self.parts.push(Part { retyped: self.base.retyped(stroke.at..stroke.end(), new), ..part });
+    }
+
+    /// Drops some lines and adds others in their place, each with its own head. A list goes on starting where it did.
+    fn displace(&mut self, stroke: Stroke) {
+        let part = self.change_below(Stroke { ends_line: true, ..stroke });
+        self.styles.forget_last_dropped();
         self.parts.push(part);
     }
 
@@ -250,7 +265,7 @@ impl Planner<'_> {
         self.styles.note_dropped(at..survivor, self.page.length);
         self.type_text(stroke.new, splice.anchor);
         let anchor = self.beside_lines(splice.anchor);
-        Part { splice, anchor, typed: stroke.new.into(), records, lines: None }
+        Part { splice, anchor, typed: stroke.new.into(), records, lines: None, retyped: Vec::new() }
     }
 
     /// Adds lines above the one that a stroke starts, in which it then types.
@@ -274,7 +289,8 @@ impl Planner<'_> {
         let slots = self.page.show(typed_offsets);
         self.inherit(slots, splice.anchor);
         let anchor = self.beside_lines(splice.anchor);
-        Part { splice, anchor, typed, records: Vec::new(), lines: Some(Lines { text, place }) }
+        let (records, retyped) = Default::default();
+        Part { splice, anchor, typed, records, lines: Some(Lines { text, place }), retyped }
     }
 
     /// Changes the line that a stroke starts in, and drops, joins, splits off or adds those below it.
@@ -309,7 +325,7 @@ impl Planner<'_> {
         };
         dropped.into_iter().for_each(|slots| self.styles.note_dropped(slots, self.page.length + 1));
         let anchor = self.beside_lines(splice.anchor);
-        Part { splice, anchor, typed: typed.into(), records, lines }
+        Part { splice, anchor, typed: typed.into(), records, lines, retyped: Vec::new() }
     }
 
     fn type_text(&mut self, text: &str, anchor: Anchor) {

@@ -14,8 +14,8 @@ struct Signing<'a, 'b> {
 }
 
 impl Author<'_> {
-    /// Signs a rewrite, with no search for moves.
-    pub(in crate::dossier) fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Refusal> {
+    /// Signs a rewrite, with no search for moves, and returns the characters that it inserts.
+    pub(in crate::dossier) fn rewrite(&mut self, rewrite: &Rewrite) -> Result<Vec<Char>, Refusal> {
         self.claim_before(rewrite)?;
         let mut signing = Signing { author: self, root: rewrite.root, inserted: Vec::new() };
         for part in &rewrite.parts {
@@ -26,7 +26,8 @@ impl Author<'_> {
             signing.insert(part)?;
         }
         signing.stamp(&rewrite.formats)?;
-        signing.author.claim_after(rewrite, &signing.inserted)
+        signing.author.claim_after(rewrite, &signing.inserted)?;
+        Ok(signing.inserted)
     }
 
     /// The same, so that whoever holds only its start has text too many and never too few.

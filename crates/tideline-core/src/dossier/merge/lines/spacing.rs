@@ -86,7 +86,10 @@ impl Dossier {
         let pairs = droppings.values().flat_map(|it| it.windows(2));
         let rivals = pairs.flat_map(|it| [[it[0], it[1]], [it[1], it[0]]]);
         let needless = |pair: [Op; 2]| Some((self.head_handed_on_by(pair[0])?, pair[1]));
-        rivals.filter(|&it| self.are_concurrent(it)).filter_map(needless).collect()
+        rivals
+            .filter(|&it| self.are_concurrent(it) && !self.review.are_twins(it))
+            .filter_map(needless)
+            .collect()
     }
 }
 
@@ -99,9 +102,10 @@ impl Gap {
 impl<'a, Deleters: FnMut(Range<Char>) -> Vec<Op>> Search<'a, Deleters> {
     /// Whether a hidden character went with its line or its author, and was not simply erased.
     fn was_part_of_a_line(&self, char: Char) -> bool {
-        !self.dossier.text.visibility.is_inserted(char)
+        let was_line = !self.dossier.text.visibility.is_inserted(char)
             || self.gone.value_at(char) == GONE
-            || self.seams.value_at(char) == LEAD
+            || self.seams.value_at(char) == LEAD;
+        was_line && !self.dossier.review.is_spare_char(&self.dossier.graph, char)
     }
 
     /// The mark for a gap, if an edit there is in doubt and nobody has answered it since.
@@ -192,7 +196,17 @@ impl<'a, Deleters: FnMut(Range<Char>) -> Vec<Op>> Search<'a, Deleters> {
     fn lost_lead(&self, gap: &Gap) -> Option<Op> {
         gap.blanks.iter().find_map(|&head| {
             let leading = self.leading_of(head).filter(|_| self.gone.value_at(head) != GONE)?;
-            let before = self.dossier.position_of(head).checked_sub(1)?;
+            let Some(before) = self.dossier.position_of(head).checked_sub(1) else {
+                // The last lead is the one that serves, and a colleague's may not have been meant for this line.
+                let later =
+                    gap.heads.iter().skip_while(|&&it| it != head).skip(1).take(limits::SIDES);
+                let mut rivals = later
+                    .take_while(|&&it| !self.dossier.now().shows(it))
+                    .filter_map(|&it| self.leading_of(it));
+                return rivals
+                    .any(|it| self.dossier.are_concurrent([leading, it]))
+                    .then_some(leading);
+            };
             let before = self.dossier.char_at(self.root, before)?;
             let is_at_home = self.dossier.is_newline(before)
                 && self.styles.value_at(before) == self.styles.value_at(head);

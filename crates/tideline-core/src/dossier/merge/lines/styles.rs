@@ -59,6 +59,11 @@ impl<'a> Styles<'a> {
         self.dropped.push((slots, below));
     }
 
+    /// Takes back the last such note, since other lines take the place of those.
+    pub fn forget_last_dropped(&mut self) {
+        self.dropped.pop();
+    }
+
     /// The formats to sign, given the spans of styles that were asked for.
     pub fn stamps(
         mut self,
@@ -155,8 +160,10 @@ impl<'a> Styles<'a> {
             let style = self.style_at(page, slot);
             let Some(depth) = depth_of(&style) else { return };
             let start = starts.split_off(&depth).remove(&depth);
-            if start.is_some() && Numbered::parse(&style).is_some_and(|it| it.start.is_none()) {
-                self.wanted.insert(slot, Numbered { depth, start }.spell().into());
+            if let Some(start) = start
+                && Numbered::parse(&style).is_some_and(|it| it.start.is_none())
+            {
+                self.wanted.insert(slot, format!("{style} {start}").into());
             }
             line = page.next_head(slot);
         }
@@ -232,17 +239,12 @@ pub fn style_between<'a>(above: &'a str, line: &[char], below: &'a str) -> &'a s
 pub(super) fn depth_of(style: &str) -> Option<u8> {
     let mut words = style.split(' ');
     words.next().filter(|it| ["number", "bullet", "indent"].contains(it))?;
-    words.next()?.parse().ok().filter(|&it| it < 10)
+    words.next()?.trim_end_matches('.').parse().ok().filter(|&it| it < 10)
 }
 
 impl<'a> Numbered<'a> {
     pub fn parse(style: &'a str) -> Option<Self> {
         let start = style.strip_prefix("number ")?.split_once(' ').map(|it| it.1);
         Some(Self { depth: depth_of(style)?, start })
-    }
-
-    fn spell(self) -> String {
-        let depth = self.depth;
-        self.start.map_or(format!("number {depth}"), |start| format!("number {depth} {start}"))
     }
 }

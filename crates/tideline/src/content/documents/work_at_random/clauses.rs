@@ -84,6 +84,10 @@ impl Clauses {
         Some(Clause { word, figure, ..first.clone() }).filter(|it| it.line() == line)
     }
 
+    pub fn is_name(&self, word: &str) -> bool {
+        self.by_name.contains_key(word)
+    }
+
     pub fn words_in(&self, text: &str) -> Words {
         self.all.iter().filter(|it| text.contains(*it)).cloned().collect()
     }

@@ -17,6 +17,8 @@ pub struct Intent {
     pub author: usize,
     pub added: Words,
     pub removed: Words,
+    /// Those, and any that it removed from only one copy of a line which stood twice.
+    pub thinned: Words,
     /// Those that its author had seen.
     pub knew: Held,
     /// Whether it may bring back what those had removed.
@@ -124,9 +126,13 @@ impl Judge {
         let parted = Held::from_iter(held.iter().filter(is_parted).copied());
         let (mut agreed, mut disputed) = (Words::new(), Words::new());
         for &id in held {
-            let Intent { added, removed, .. } = &self.intents[id];
+            let Intent { added, removed, thinned, .. } = &self.intents[id];
             if parted.iter().any(|&it| knows(id, it)) {
-                disputed.extend(added.union(removed).cloned());
+                // To delete a spare copy whole disputes none of its words.
+                let is_whole = thinned.difference(removed).any(|it| self.clauses.is_name(it));
+                let is_change = !is_whole && (!added.is_empty() || thinned.len() == 1);
+                let replaced = thinned.iter().filter(|_| is_change);
+                disputed.extend(added.union(removed).chain(replaced).cloned());
             } else {
                 agreed = &(&agreed - removed) | added;
             }

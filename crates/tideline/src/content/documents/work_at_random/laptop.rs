@@ -127,7 +127,7 @@ impl Laptop {
     }
 
     pub fn cards(&self) -> Vec<Collision> {
-        Scope { document: None }.list(&self.dossier, &Surveys::default()).listed
+        Scope::default().list(&self.dossier, &Surveys::default()).listed
     }
 
     pub fn choose(&mut self, card: &Collision, wording: Option<usize>) -> Op {

@@ -3,6 +3,7 @@
 //! No word may vanish, return, double or change its line unless that is marked. Once every mark is settled,
 //! each clause stands once, in words that its authors gave it. Every seed must pass.
 
+mod cases;
 mod clauses;
 mod files;
 mod judge;
@@ -319,7 +320,6 @@ fn a_clause_that_two_people_move_and_a_third_changes_ends_up_in_one_place() -> R
 }
 
 #[test]
-#[should_panic(expected = "once settled")] // Known bug.
 fn whichever_wordings_are_chosen_each_clause_stands_once() {
     play_all(0..100, 7, &MEETINGS, true);
 }

@@ -81,6 +81,8 @@ struct Story {
     fault: Option<Fault>,
     first_draft: String,
     log: Vec<String>,
+    /// How far the dice had been read at each step, and then at the meeting.
+    throws: Vec<u64>,
 }
 
 impl Story {
@@ -99,7 +101,8 @@ impl Story {
         };
         let people = Laptop::team([dice.below(256) as u8; 32], text.clone()).map(person).into();
         let judge = Judge { clauses, intents: vec![first], accepted: Words::new() };
-        Self { dice, judge, people, fault, log: vec![text.clone()], first_draft: text }
+        let (log, throws) = (vec![text.clone()], Vec::new());
+        Self { dice, judge, people, fault, log, first_draft: text, throws }
     }
 
     fn screen(&self, who: usize) -> Screen {
@@ -133,9 +136,11 @@ impl Story {
 
     /// The intent of turning one text into another.
     fn intent(&self, who: usize, [old, new]: [&str; 2]) -> Intent {
+        let is_fewer = |word: &String| new.matches(word).count() < old.matches(word).count();
+        let thinned = self.judge.clauses.words_in(old).into_iter().filter(is_fewer).collect();
         let [old, new] = [old, new].map(|it| self.judge.clauses.words_in(it));
         let knew = self.people[who].held.clone();
-        Intent { added: &new - &old, removed: &old - &new, knew, ..Intent::default() }
+        Intent { added: &new - &old, removed: &old - &new, thinned, knew, ..Intent::default() }
     }
 
     /// One act on a text, as the edits that an editor would send. Only a whole clause is typed in.
@@ -267,7 +272,7 @@ impl Story {
         let added = &chosen | &(&on_card & &self.judge.clauses.words_in(&after.text));
         self.intend(
             who,
-            Intent { added, removed, knew: held.clone(), restores: true, author: who },
+            Intent { added, removed, knew: held.clone(), restores: true, ..Intent::default() },
         );
         let offered = Vec::from_iter(card.wordings.iter().map(|it| &it.text));
         let kind = card.misplacement;
@@ -335,11 +340,18 @@ impl Story {
             Act::Import => self.import(who),
             Act::Export => person.export = Some((person.laptop.export(), person.held.clone())),
             Act::RestoreVersion => {
-                person
-                    .laptop
-                    .restore_version(person.versions[self.dice.below(person.versions.len())]);
+                let on_cards = String::from_iter(person.laptop.cards().iter().map(quoted));
+                let version = person.versions[self.dice.below(person.versions.len())];
+                person.laptop.restore_version(version);
                 let new = person.laptop.text();
-                self.intend(who, Intent { restores: true, ..self.intent(who, [&old, &new]) });
+                let mut intent = Intent { restores: true, ..self.intent(who, [&old, &new]) };
+                // A version that had no mark is a choice for each card, if restoring it changes anything.
+                let [offered, kept] = [&on_cards, &new].map(|it| self.judge.clauses.words_in(it));
+                if old != new {
+                    intent.added.extend(&offered & &kept);
+                    intent.removed.extend(&offered - &kept);
+                }
+                self.intend(who, intent);
             }
             Act::Remove if who > 0 && !self.people[0].kept.contains_key(&who) => {
                 let (removed, admin) = (self.people[who].laptop.clone(), &mut self.people[0]);
@@ -366,7 +378,26 @@ impl Story {
 
     /// Returns how many cards there are once all have met.
     fn play(&mut self, genre: Genre, settles: bool) -> Result<usize, String> {
-        (0..2 + self.dice.below(genre.steps - 1)).try_for_each(|_| self.step(genre))?;
+        for _ in 0..2 + self.dice.below(genre.steps - 1) {
+            self.throws.push(self.dice.0.position());
+            self.step(genre).inspect_err(|_| self.throws.push(0))?;
+        }
+        self.throws.push(self.dice.0.position());
+        self.meet(settles)
+    }
+
+    /// Plays only the steps that began with these throws.
+    fn replay(&mut self, throws: &[u64], genre: Genre, settles: bool) -> Result<usize, String> {
+        let (meeting, steps) = throws.split_last().expect("every story has a meeting");
+        for &throw in steps {
+            self.dice.0.set_position(throw);
+            self.step(genre)?;
+        }
+        self.dice.0.set_position(*meeting);
+        self.meet(settles)
+    }
+
+    fn meet(&mut self, settles: bool) -> Result<usize, String> {
         for (who, whom) in [(0, 1), (0, 2), (1, 0)] {
             self.hear(who, whom);
             self.check(who, &format!("hears {whom} at last"))?;
@@ -389,11 +420,30 @@ fn seeds(count: u64) -> Range<u64> {
     first..first + count * number("SEEDS").unwrap_or(1)
 }
 
+fn story_of(seed: u64) -> Story {
+    Story::new(seed, [Layout::Sentences, Layout::Lists, Layout::Rows][seed as usize % 3], None)
+}
+
+/// The log of a story that fails, without each step that it fails as well without.
+fn shortened(seed: u64, mut throws: Vec<u64>, genre: Genre, settles: bool) -> String {
+    let failure_of = |throws: &[u64]| {
+        let mut story = story_of(seed);
+        let failure = story.replay(throws, genre, settles).err()?;
+        Some(format!("{}\n{failure}", story.log.join("\n")))
+    };
+    for index in (0..throws.len() - 1).rev() {
+        let fewer = [&throws[..index], &throws[index + 1..]].concat();
+        if failure_of(&fewer).is_some() {
+            throws = fewer;
+        }
+    }
+    failure_of(&throws).unwrap_or_default()
+}
+
 fn play_all(genre: Genre, count: u64, settles: bool) {
     let (mut failures, mut cards) = (BTreeMap::<String, Vec<String>>::new(), 0);
     for seed in seeds(count) {
-        let layout = [Layout::Sentences, Layout::Lists, Layout::Rows][seed as usize % 3];
-        let mut story = Story::new(seed, layout, None);
+        let mut story = story_of(seed);
         match story.play(genre, settles) {
             Ok(count) => cards += count,
             Err(failure) if std::env::var_os("SURVEY").is_some() => {
@@ -403,7 +453,8 @@ fn play_all(genre: Genre, count: u64, settles: bool) {
                 failures.entry(format!("{kind}, {when}")).or_default().push(seed.to_string());
             }
             Err(failure) => {
-                panic!("{}\nwrong text in seed {seed}: {failure}", story.log.join("\n"))
+                let log = shortened(seed, story.throws, genre, settles);
+                panic!("{log}\nwrong text in seed {seed}: {failure}")
             }
         }
     }
@@ -473,21 +524,49 @@ fn files_imported_apart_leave_no_wrong_text_unmarked() {
 }
 
 #[test]
-#[should_panic(expected = "wrong text")] // Known bug.
 fn files_imported_apart_leave_no_wrong_text_whatever_is_chosen() {
     play_all(APART_IN_FILES, 300, true);
 }
 
 #[test]
-#[should_panic(expected = "wrong text")] // Known bug.
 fn drafting_leaves_no_wrong_text_if_each_mark_is_settled_at_once() {
     play_all(DRAFTING, 150, true);
 }
 
 #[test]
-#[should_panic(expected = "wrong text")] // Known bug.
 fn nothing_that_three_people_do_leaves_wrong_text() {
     play_all(ANYTHING, 150, true);
+}
+
+#[test]
+fn a_choice_after_an_older_file_undoes_no_deletion() {
+    story_of(100_071).play(ANYTHING, true).unwrap();
+}
+
+/// One for each cause in `journal/unfit-wordings.md`.
+#[test]
+fn the_stories_that_once_went_wrong_do_not() {
+    let anything = [
+        100_349, 100_545, 100_613, 100_869, 100_898, 200_184, 200_650, 200_681, 200_994, 201_274,
+        201_376, 201_767, 201_922, 202_075, 202_731, 203_090, 205_228, 206_368, 208_212, 208_379,
+        208_584, 208_861, 209_404,
+    ];
+    let drafting = [100_572, 100_621, 200_130, 201_163, 201_184, 202_750, 202_963, 204_462];
+    let files = [100_471, 201_712, 202_603, 203_245];
+    for (genre, seeds) in
+        [(ANYTHING, &anything[..]), (DRAFTING, &drafting), (APART_IN_FILES, &files)]
+    {
+        let wrong =
+            seeds.iter().filter_map(|&it| Some((it, story_of(it).play(genre, true).err()?)));
+        assert_eq!(Vec::from_iter(wrong), []);
+    }
+}
+
+/// That page lists more stories that still go wrong.
+#[test]
+#[should_panic(expected = "came back")] // Known bug.
+fn a_mark_for_a_word_that_was_deleted_and_restored_goes_with_its_line() {
+    story_of(204_519).play(ANYTHING, true).unwrap();
 }
 
 /// The same stories pass without the fault, and it is caught for what it is.

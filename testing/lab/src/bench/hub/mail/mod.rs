@@ -1,18 +1,20 @@
-//! How many laptops' mailboxes one hub on two cores can keep.
+//! How many laptops one hub can serve: through a morning's rush, a day's work, and its own restart.
 //!
-//! The hub is the real program. The laptops are not whole peers, but each has its own key, socket and
-//! link to the relay, and makes real requests. They are in dossiers as the fleet's people are. Every
-//! visit is timed from when it was due, so a hub that falls behind cannot slow its own load.
+//! The hub is the real program. The laptops are not whole peers, but each has its own key and a peer's link, and
+//! makes the requests that a peer does. They are in dossiers as the fleet's people are. Everything is
+//! timed from when it was due, so a hub that falls behind cannot slow its own load.
 
 mod laptop;
 
 use std::{
+    net::Ipv4Addr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use iroh_relay::quic::QuicClient;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tideline_harness::{HubProcess, Sandbox};
@@ -20,7 +22,7 @@ use tideline_mailbox::wire::Audience;
 use tideline_net::Hub;
 use tokio::runtime::Runtime;
 
-use self::laptop::{Laptop, Visit};
+use self::laptop::{Laptop, Town, Visit};
 use super::CONNECTING_AT_ONCE;
 use crate::{
     bench::{
@@ -55,14 +57,23 @@ pub struct Arguments {
     /// How long each step is timed. One period of polling goes before, so that pages have their usual size.
     #[arg(long, default_value_t = 30.0)]
     step_s: f64,
+    /// Over how long all the laptops start
+    #[arg(long, default_value_t = 30.0)]
+    rush_s: f64,
+    /// How many packets each sends its partners through the hub, when it has connected
+    #[arg(long, default_value_t = 60)]
+    relayed: usize,
+    /// How many cores the hub has
+    #[arg(long, default_value_t = 2)]
+    cores: usize,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mut carried = 0;
     for &laptops in &arguments.laptops {
         let sandbox = Sandbox::new()?;
-        let hub = on_cores(0, 2, || HubProcess::start(&sandbox, "hub"))?;
-        if !Runtime::new()?.block_on(arguments.step(laptops, &hub))? {
+        let start = || on_cores(0, arguments.cores, || HubProcess::start(&sandbox, "hub"));
+        if !Runtime::new()?.block_on(arguments.step(laptops, start))? {
             break;
         }
         carried = laptops;
@@ -72,25 +83,35 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 impl Arguments {
     /// Loads a hub with so many laptops, and returns whether it carried them.
-    async fn step(&self, count: usize, hub: &HubProcess) -> Result<bool> {
+    async fn step(&self, count: usize, start_hub: impl Fn() -> Result<HubProcess>) -> Result<bool> {
+        let hub = start_hub()?;
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let workload = Workload::in_proportion(self.seed, count)?;
         let (cast, secret) = (workload.cast(&mut random)?, |person| workload.secret(person));
         let keys = Vec::from_iter((0..count).map(|person| world::key(secret(person))));
         let audiences =
             cast.dossiers.iter().map(|it| Audience::new(it.members.iter().map(|&it| keys[it])));
-        let audiences: Arc<[Audience]> = audiences.collect();
         let (lead, step) =
             (Duration::from_secs_f64(self.poll_s), Duration::from_secs_f64(self.step_s));
         let agendas = self.plan(&cast, lead + step, &mut random)?;
 
         let address: Hub = hub.address().parse()?;
-        let arrive = |(person, agenda)| {
-            let laptop = Laptop::arrive(secret(person), address.clone(), audiences.clone(), agenda);
+        let socket = noq::Endpoint::client((Ipv4Addr::LOCALHOST, 0).into())?;
+        let town = Arc::new(Town {
+            observed: QuicClient::new(socket, address.tls()?),
+            hub: address,
+            audiences: audiences.collect(),
+            relayed_packets: self.relayed,
+        });
+        let prepare = |(person, agenda): (usize, _)| {
+            let dossiers = cast.dossiers_of[person].clone();
+            let laptop = Laptop::prepare(secret(person), town.clone(), dossiers, agenda);
             async { tokio::spawn(laptop).await? }
         };
-        let arrivals = stream::iter(agendas.into_iter().enumerate()).map(arrive);
-        let laptops: Vec<Laptop> = arrivals.buffered(CONNECTING_AT_ONCE).try_collect().await?;
+        let prepared = stream::iter(agendas.into_iter().enumerate()).map(prepare);
+        let laptops: Vec<Laptop> = prepared.buffered(CONNECTING_AT_ONCE).try_collect().await?;
+        let rush = Duration::from_secs_f64(self.rush_s);
+        let (laptops, rush) = come_back(laptops, &hub, rush, &mut random).await?;
 
         let start = Instant::now();
         let play = |laptop: Laptop| tokio::spawn(laptop.play(start, start + lead + step + DRAIN));
@@ -103,13 +124,21 @@ impl Arguments {
         };
         let (hub_cores, driver_cores) =
             (cores(hub.id(), before[0])?, cores(std::process::id(), before[1])?);
-        let mut laptops = try_join_all(playing).await?.into_iter().collect::<Result<Vec<_>>>()?;
+        let laptops = try_join_all(playing).await?.into_iter().collect::<Result<Vec<_>>>()?;
 
         let timed = laptops.iter().flat_map(|it| &it.requests).filter(|it| it.due >= lead);
         let delays = Vec::from_iter(timed.map(|request| milliseconds(request.delay)));
         let (answered, delay) = (delays.len(), Spread::of(delays));
         let unanswered: usize = laptops.iter().map(|laptop| laptop.unanswered).sum();
-        check_parcels(&cast, &mut laptops).await?;
+        let peak_mb = megabytes(memory(hub.id())?.peak_bytes);
+
+        drop(hub);
+        while laptops.iter().any(Laptop::is_connected) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        let hub = start_hub()?;
+        let (laptops, restart) = come_back(laptops, &hub, Duration::ZERO, &mut random).await?;
+        check_parcels(&cast, &laptops).await?;
         let is_carried = unanswered == 0 && delay.is_some_and(|it| it.p99 <= TOLERATED_DELAY_MS);
         report! {
             "laptops": count,
@@ -118,7 +147,9 @@ impl Arguments {
             "visits_unanswered": unanswered,
             "driver_cores": driver_cores,
             "hub_cores": hub_cores,
-            "peak_mb": megabytes(memory(hub.id())?.peak_bytes),
+            "peak_mb": peak_mb,
+            "rush": rush,
+            "restart": restart,
             "delay_ms": delay,
             "carried": is_carried,
         }?;
@@ -157,8 +188,31 @@ impl Arguments {
     }
 }
 
+/// Has every laptop connect at some moment of `span`, and gives the figures of that.
+async fn come_back(
+    laptops: Vec<Laptop>,
+    hub: &HubProcess,
+    span: Duration,
+    random: &mut impl Rng,
+) -> Result<(Vec<Laptop>, serde_json::Value)> {
+    let (start, before, count) = (Instant::now(), processor_time(hub.id())?, laptops.len() as f64);
+    let come = |it: Laptop| tokio::spawn(it.come_back(start + span.mul_f64(random.random())));
+    let returns = try_join_all(Vec::from_iter(laptops.into_iter().map(come))).await?;
+    let (laptops, returns): (Vec<_>, Vec<_>) = returns.into_iter().collect::<Result<_>>()?;
+    // What they relay goes on for a while.
+    tokio::time::sleep(DRAIN).await;
+    let figures = serde_json::json!({
+        "heard_ms": Spread::of(returns.iter().map(|it| milliseconds(it.heard))),
+        "collected_ms": Spread::of(returns.iter().map(|it| milliseconds(it.collected))),
+        "hub_ms_each": rounded(milliseconds(processor_time(hub.id())? - before) / count),
+        "relayed_each": rounded(hub.metric("received_packets_total")? as f64 / count),
+        "turned_away": hub.metric("turned_away_total")?,
+    });
+    Ok((laptops, figures))
+}
+
 /// Fails unless a member of each dossier can collect every parcel that the hub has acknowledged there.
-async fn check_parcels(cast: &Cast, laptops: &mut [Laptop]) -> Result<()> {
+async fn check_parcels(cast: &Cast, laptops: &[Laptop]) -> Result<()> {
     for (dossier, shape) in cast.dossiers.iter().enumerate() {
         let collected = laptops[shape.members[0]].collect_all(dossier).await?;
         let mut posted =

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::process::nice;
 use tideline_core::Key;
+use tideline_disk_faults::SlowSyncs;
 use tideline_harness::{Process, Sandbox, process, remote::Remote};
 use tideline_netns::Namespace;
 
@@ -25,6 +26,8 @@ pub struct Member<P> {
     pub home: PathBuf,
     /// The HTTP proxy that its environment names.
     pub proxy: Option<String>,
+    /// Its disk, if that is slower than the machine's. It counts the syncs.
+    pub disk: Option<SlowSyncs>,
     remote: Remote,
     process: Option<Process>,
     /// Which pair of cores its process runs on.
@@ -39,7 +42,7 @@ impl<P: Deref<Target = Namespace>> Member<P> {
         let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let name = key.to_string()[..8].to_owned();
         let (home, remote) = (sandbox.path().join(&name), Remote::new(&name, key, nowhere));
-        Self { place, home, proxy: None, remote, process: None, cores, niceness: 0 }
+        Self { place, home, proxy: None, disk: None, remote, process: None, cores, niceness: 0 }
     }
 
     /// Has it give way to the hubs and the backbone. They serve everybody, and would have machines of
@@ -63,6 +66,7 @@ impl<P: Deref<Target = Namespace>> Member<P> {
             command.env_remove(variable);
         }
         command.envs(self.proxy.iter().map(|url| ("HTTPS_PROXY", url)));
+        self.disk.iter().for_each(|disk| disk.attach_counting(&mut command));
         let (log, cores) = (self.log(), self.cores);
         let niceness = self.niceness;
         let start = || {
@@ -90,9 +94,18 @@ impl<P: Deref<Target = Namespace>> Member<P> {
         self.place.enter(|| request(remote))
     }
 
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
     /// The end of what it wrote to standard error.
     pub fn last_words(&self) -> String {
         process::last_words(&self.log())
+    }
+
+    /// All that it has written there.
+    pub fn all_words(&self) -> String {
+        std::fs::read_to_string(self.log()).unwrap_or_default()
     }
 
     fn log(&self) -> PathBuf {

@@ -3,34 +3,53 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::Result;
-use tideline_core::{Block, OpId, graph::Cut};
-use tideline_store::{Home, Record};
+use tideline_core::{
+    Block, OpId,
+    codec::{Put, Reader},
+    graph::Cut,
+};
+use tideline_store::Home;
 
-use crate::world::World;
+use crate::{caches::Caches, world::World};
 
 pub struct Template {
     /// What it holds.
     pub cut: Cut,
     dossier: OpId,
     blocks: Vec<Block>,
-    /// By name. Among them is the snapshot, without which a peer is slower to start than usual.
-    records: Vec<(String, Vec<u8>)>,
+    caches: Caches,
 }
 
 impl Template {
     /// All that the world holds, and no records.
     pub fn of(world: &mut World) -> Result<Self> {
+        let blocks = world.blocks(&Cut::default(), &world.graph().whole())?;
+        Ok(Self::of_blocks(world, blocks))
+    }
+
+    /// Its blocks, end to end, each after its length.
+    pub fn encode_blocks(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_list(&self.blocks, |block, out| out.put_bytes(block.as_bytes()));
+        out
+    }
+
+    /// Reads those back.
+    pub fn decode_blocks(bytes: &[u8]) -> Result<Vec<Block>> {
+        let block = |from: &mut Reader| from.bytes(usize::MAX, "a block").map(Vec::from);
+        let packs = Reader::new(bytes).list(usize::MAX, "blocks", block)?;
+        Ok(packs.into_iter().map(|pack| Block { pack }).collect())
+    }
+
+    /// All that the world holds, which these blocks hold too.
+    pub fn of_blocks(world: &World, blocks: Vec<Block>) -> Self {
         let (dossier, cut) = (world.dossier().id(), world.graph().whole());
-        let blocks = world.blocks(&Cut::default(), &cut)?;
-        Ok(Self { cut, dossier, blocks, records: Vec::new() })
+        Self { cut, dossier, blocks, caches: Caches::default() }
     }
 
     /// Takes the records that a peer has left in a home.
     pub fn take_records(&mut self, home: &Path) -> Result<()> {
-        let records = Home::open(home)?.dossier_records(&self.dossier.0);
-        for name in records.names()? {
-            self.records.extend(records.get(Record::durable(&name))?.map(|value| (name, value)));
-        }
+        self.caches = Caches::take(&Home::open(home)?, self.dossier)?;
         Ok(())
     }
 
@@ -40,11 +59,6 @@ impl Template {
         let blocks = self.blocks.iter();
         let blocks = Vec::from_iter(blocks.map(Block::as_bytes));
         home.lock(Duration::ZERO)?.log(&self.dossier.0)?.replace_all(&blocks)?;
-        let records = home.dossier_records(&self.dossier.0);
-        for (name, value) in &self.records {
-            records.put(Record::durable(name), value)?;
-        }
-        // The records are copies, so the home would otherwise be taken for a restored one.
-        Ok(home.anchor(&self.dossier.0, 0)?)
+        self.caches.write(&home, self.dossier)
     }
 }

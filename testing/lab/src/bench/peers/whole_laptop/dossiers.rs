@@ -1,17 +1,19 @@
 //! One person's dossiers, of uneven sizes, and what is written in them while she is away.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{Key, Role, graph::Cut};
 
+use super::cupboard::Cupboard;
 use crate::{
     bench::{
         newsroom::{FEWEST_AUTHORS, History, Newsroom, read_prose},
         peers::{
             difference::{Divergence, SMALLEST_DIFFERENCE, Shape},
             internet::Template,
-            laptops::{HERE, Laptops, Route},
         },
     },
     run::parallel::in_parallel,
@@ -35,7 +37,7 @@ pub struct Sizes {
     /// How many dossiers
     #[arg(long, default_value_t = 24)]
     pub dossiers: usize,
-    /// The edits in the largest, which is the one on screen
+    /// The edits in the largest
     #[arg(long, default_value_t = 10_000_000)]
     history: usize,
     /// How many people made them
@@ -47,6 +49,12 @@ pub struct Sizes {
     /// A file of real text for the authors to type [default: generated sentences]
     #[arg(long, value_name = "FILE", value_parser = read_prose)]
     prose: Option<&'static str>,
+    /// A folder in which the histories are kept, for later runs with the same seed and sizes
+    #[arg(long, value_name = "FOLDER", requires = "seed")]
+    keep: Option<PathBuf>,
+    /// Gives everyone three keys, of which two are never used
+    #[arg(long, conflicts_with = "keep")]
+    cards: bool,
 }
 
 /// What the laptop misses in one absence.
@@ -58,6 +66,13 @@ pub struct Backlog {
     /// In how many dossiers it lacks a removal, which excludes work. The one on screen is always among them.
     #[arg(long, default_value_t = 6)]
     removals: usize,
+}
+
+/// What the laptop has missed in one dossier.
+pub struct Missed {
+    /// What the dossier held when the laptop left.
+    pub before: Cut,
+    pub has_removal: bool,
 }
 
 /// The dossiers as they are before any town's trials, the largest first.
@@ -97,14 +112,23 @@ impl Shelf {
             (rank, history, holders)
         }));
         let written = in_parallel(plans, |(rank, history, holders)| {
-            let mut newsroom = history.nth_newsroom(rank as u64)?;
-            for &holder in &holders {
-                let (founder, colleague) =
-                    (newsroom.founder(), newsroom.world.enrol(secret(holder)));
-                newsroom.world.grant(founder, colleague, Role::Editor)?;
-            }
+            let cupboard = Cupboard::open(sizes.keep.as_deref(), &(rank, history, &holders))?;
+            let (world, mut template) = cupboard.history(|| {
+                let mut newsroom = history.nth_newsroom(rank as u64)?;
+                for &holder in &holders {
+                    let (founder, colleague) =
+                        (newsroom.founder(), newsroom.world.enrol(secret(holder)));
+                    newsroom.world.grant(founder, colleague, Role::Editor)?;
+                }
+                if sizes.cards {
+                    newsroom.grant_spare_keys(seed)?;
+                }
+                Ok(newsroom.world)
+            })?;
+            let mut newsroom = history.staff(rank as u64, world);
+            holders.iter().for_each(|&holder| _ = newsroom.world.enrol(secret(holder)));
             newsroom.share();
-            let template = used_template(&mut newsroom)?;
+            cupboard.add_caches(&mut template, &mut newsroom)?;
             Ok((Volume { newsroom, holders }, template))
         })?;
         let (volumes, templates) = written.into_iter().unzip();
@@ -118,32 +142,26 @@ impl Shelf {
     }
 }
 
-/// A dossier with the caches that a peer leaves when it has had it open.
-fn used_template(newsroom: &mut Newsroom) -> Result<Template> {
-    let (world, owner) = (&mut newsroom.world, newsroom.laptops[HERE]);
-    let (mut template, mut laptop) =
-        (Template::of(world)?, Laptops::new([owner], Route::Loopback, 0)?);
-    world.write_home(owner, &template.cut, &laptop.home(HERE))?;
-    template.write(&laptop.home(HERE))?;
-    laptop.start_anywhere(HERE)?;
-    laptop.remote(HERE)?.open(world.dossier().id())?;
-    laptop.shut_down()?;
-    template.take_records(&laptop.home(HERE))?;
-    Ok(template)
-}
-
 impl Backlog {
-    /// Has the authors write in every dossier. Returns what each held before.
-    pub fn write(self, volumes: &mut [Volume], random: &mut impl Rng) -> Result<Vec<Cut>> {
+    /// Has the authors write in every dossier, of which the one of rank `screen` is on screen.
+    pub fn write(
+        self,
+        volumes: &mut [Volume],
+        screen: usize,
+        random: &mut impl Rng,
+    ) -> Result<Vec<Missed>> {
         ensure!((1..=volumes.len()).contains(&self.removals), "each removal needs a dossier");
         let traffic = shares(volumes.len(), TRAFFIC_SKEW, random);
         let total: f64 = traffic.iter().sum();
-        let others = index::sample(random, volumes.len() - 1, self.removals - 1).into_vec();
+        let count = volumes.len();
+        let others = index::sample(random, count - 1, self.removals - 1);
+        let others = Vec::from_iter(others.iter().map(|step| (screen + 1 + step) % count));
         let write = |(rank, Volume { newsroom, .. }): (usize, &mut Volume)| {
             let before = newsroom.world.graph().whole();
             let ops = (self.behind as f64 * traffic[rank] / total).round() as usize;
             let ops = ops.max(SMALLEST_DIFFERENCE);
-            if rank == 0 || others.contains(&(rank - 1)) {
+            let has_removal = rank == screen || others.contains(&rank);
+            if has_removal {
                 Divergence { different: ops, shape: Shape::Spread, split: 0.0 }
                     .write(newsroom, random)?;
             } else {
@@ -151,10 +169,17 @@ impl Backlog {
                 newsroom.write(&newsroom.authors.clone(), Bulk { ops, ..newsroom.typing })?;
             }
             newsroom.share();
-            Ok(before)
+            Ok(Missed { before, has_removal })
         };
         volumes.iter_mut().enumerate().map(write).collect()
     }
+}
+
+/// Draws a dossier other than the largest, the busier ones more often.
+pub fn draw_other(count: usize, random: &mut impl Rng) -> usize {
+    let weight = |rank: usize| ((rank + 2) as f64).powf(-TRAFFIC_SKEW);
+    let drawn = index::sample_weighted(random, count - 1, weight, 1);
+    drawn.ok().and_then(|it| it.iter().next()).map_or(0, |rank| rank + 1)
 }
 
 /// What each rank has of something, if the first has 1.

@@ -1,17 +1,18 @@
 //! The laptop, the colleagues who are online, and the hub if there is one.
 
-use std::ops::Deref;
+use std::{ops::Deref, thread, time::Duration};
 
 use anyhow::Result;
 use rand::Rng;
 use serde::Serialize;
-use tideline_core::{OpId, graph::Cut};
+use tideline_core::OpId;
+use tideline_disk_faults::SlowSyncs;
 use tideline_harness::Sandbox;
 use tideline_netns::{Host, Internet, Link, Namespace};
 
 use super::{
     Job,
-    dossiers::{Shelf, Volume},
+    dossiers::{Missed, Shelf, Volume},
 };
 use crate::{
     bench::{
@@ -26,13 +27,18 @@ use crate::{
 
 /// How the laptop can reach its colleagues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Reach {
     /// They have public addresses, which it knows, and there is no hub
     Dialled,
     /// They are at home, and its router passes only HTTPS, so all goes through the dossiers' hub
     Hub,
+    /// The same, but they have left their work at the hub and gone offline
+    HubAlone,
 }
+
+/// How long the laptop is online in the evening, at the least, before its lid is closed.
+const EVENING: Duration = Duration::from_millis(1500);
 
 /// All of it ends when this is dropped.
 pub struct Town {
@@ -45,6 +51,7 @@ pub struct Town {
     pub link: Link,
     /// Where the laptop is, or last was.
     premises: Premises,
+    office: Premises,
     _hub: Option<Hub>,
     pub sandbox: Sandbox,
     internet: Internet,
@@ -56,12 +63,14 @@ impl Town {
         shelf: &Shelf,
         reach: Reach,
         route: Route,
+        sync_time: Duration,
         job: Job,
         random: &mut impl Rng,
     ) -> Result<Self> {
         let (internet, sandbox) = (Internet::start(random.random())?, Sandbox::new()?);
         let mut volumes = shelf.volumes.clone();
-        let hub = (reach == Reach::Hub).then(|| Hub::open(&internet, &sandbox, 0)).transpose()?;
+        let hub =
+            (reach != Reach::Dialled).then(|| Hub::open(&internet, &sandbox, 0)).transpose()?;
         for Volume { newsroom, .. } in &mut volumes {
             hub.iter().try_for_each(|hub| hub.list_in(newsroom))?;
             newsroom.share();
@@ -72,14 +81,17 @@ impl Town {
         let colleagues = in_parallel(shelf.colleagues.iter().enumerate(), |(nth, &key)| {
             let place = match reach {
                 Reach::Dialled => Place::Public(internet.server(Link::OFFICE)?),
-                Reach::Hub => Place::on(Network::Home.build(&internet, Link::OFFICE)?)?,
+                Reach::Hub | Reach::HubAlone => {
+                    Place::on(Network::Home.build(&internet, Link::OFFICE)?)?
+                }
             };
             let cores = job.of + (job.number * shelf.colleagues.len() + nth) % spare_sets;
             Ok(Member::new(key, place, &sandbox, cores))
         })?;
         let owner = volumes[0].newsroom.laptops[HERE];
         let mut laptop = Member::new(owner, Host::new()?, &sandbox, job.number);
-        // The last evening was spent at the office, which also keeps this set-up short.
+        laptop.disk = Some(SlowSyncs::new(sandbox.path(), sync_time)?);
+        // Each evening is spent at the office, which also keeps this set-up short.
         let premises = Network::Home.build(&internet, Link::OFFICE)?;
         laptop.place.join(&premises.inner)?;
 
@@ -96,6 +108,7 @@ impl Town {
             colleagues,
             reach,
             link,
+            office: premises.clone(),
             premises,
             _hub: hub,
             sandbox,
@@ -105,17 +118,40 @@ impl Town {
         Ok(town)
     }
 
-    /// Gives the colleagues what each dossier has beyond `before`, and has them leave it at the hub.
-    pub fn spread(&mut self, before: &[Cut]) -> Result<()> {
-        let packs = self.volumes.iter_mut().zip(before).map(|(volume, before)| {
+    /// Starts the laptop at the office with one dossier on screen, and then takes its network away.
+    pub fn spend_evening(&mut self, screen: usize) -> Result<()> {
+        self.laptop.place.join(&self.office.inner)?;
+        self.office.outer.set_online(true);
+        self.laptop.start(&self.sandbox)?;
+        self.laptop.ask(|remote| remote.open(self.volumes[screen].id()))?;
+        thread::sleep(EVENING);
+        // Had its Wi-Fi gone first, a laptop with a closed lid would have seen that.
+        self.office.outer.set_online(false);
+        Ok(())
+    }
+
+    /// Brings the colleagues online, if they are not, and has them collect what is at the hub.
+    pub fn wake_colleagues(&mut self) -> Result<()> {
+        let asleep = self.colleagues.iter_mut().filter(|it| !it.is_running());
+        let woken = in_parallel(asleep, |colleague| colleague.start(&self.sandbox))?;
+        if woken.is_empty() { Ok(()) } else { self.visit_hub() }
+    }
+
+    /// Gives the colleagues what the laptop has missed, and has them leave it at the hub.
+    pub fn spread(&mut self, missed: &[Missed]) -> Result<()> {
+        let packs = self.volumes.iter_mut().zip(missed).map(|(volume, missed)| {
             let world = &mut volume.newsroom.world;
-            world.packs(before, &world.graph().whole())
+            world.packs(&missed.before, &world.graph().whole())
         });
         let packs = packs.collect::<Result<Vec<_>>>()?;
         self.at_each_holder(|rank, colleague| {
             colleague.ask(|remote| remote.import(self.volumes[rank].id(), &packs[rank]))
         })?;
-        self.visit_hub()
+        self.visit_hub()?;
+        if self.reach == Reach::HubAlone {
+            in_parallel(&mut self.colleagues, Member::stop)?;
+        }
+        Ok(())
     }
 
     /// Takes the laptop to a hotel where it has never been.
@@ -123,7 +159,7 @@ impl Town {
         self.laptop.place.leave()?;
         let network = match self.reach {
             Reach::Dialled => Network::Home,
-            Reach::Hub => Network::Hotel,
+            Reach::Hub | Reach::HubAlone => Network::Hotel,
         };
         self.premises = network.build(&self.internet, self.link)?;
         self.laptop.place.join(&self.premises.inner).map(drop)
@@ -148,7 +184,7 @@ impl Town {
         self.laptop.ask(|remote| {
             remote.introduce(&book)?;
             in_parallel(&self.volumes, |volume| {
-                if self.reach == Reach::Hub {
+                if self.reach != Reach::Dialled {
                     remote.visit_hubs(volume.id())?;
                 }
                 let mut holders = volume.holders.iter().map(|&it| self.colleagues[it].key());
@@ -160,14 +196,14 @@ impl Town {
     }
 
     fn visit_hub(&self) -> Result<()> {
-        if self.reach != Reach::Hub {
+        if self.reach == Reach::Dialled {
             return Ok(());
         }
         self.at_each_holder(|rank, it| it.ask(|remote| remote.visit_hubs(self.volumes[rank].id())))
     }
 
     /// Does something for each dossier, by its rank, at each of its holders in turn.
-    fn at_each_holder(
+    pub fn at_each_holder(
         &self,
         work: impl Fn(usize, &Member<Place>) -> Result<()> + Sync,
     ) -> Result<()> {

@@ -151,6 +151,9 @@ impl Inquest<'_, '_> {
                 || dossier.letter(letters[index].char) >= FIRST_IDEOGRAPH
                 || is_sign()
         };
+        if self.was_replaced_before_moving(letters) {
+            return None;
+        }
         let shared = (0..letters.len()).filter(|&it| letters[it].is_kept() && copies[it].is_some());
         let ends = shared.filter(is_break).filter_map(|index| Some((index, copies[index]?)));
         let (mut words, mut start) = (Vec::new(), (0, slots.start));
@@ -172,7 +175,7 @@ impl Inquest<'_, '_> {
                 return None;
             }
             let word = Word { slots: self.slots_without_new_words(root, &word), ..word };
-            if self.was_replaced_before_moving(&word) || self.has_line_run_in(root, &word) {
+            if self.has_line_run_in(root, &word) || self.is_garbled(&word) {
                 return None;
             }
             words.push(word);
@@ -212,19 +215,46 @@ impl Inquest<'_, '_> {
 
     /// Whether a colleague's letters have run into some that the mover had typed there unseen by them. The source
     /// then lacks what they replaced, so only the sentence's own mark can quote them.
-    fn was_replaced_before_moving(&self, word: &Word) -> bool {
-        let dossier = self.dossier;
+    fn was_replaced_before_moving(&self, letters: &[Letter]) -> bool {
+        let (dossier, graph) = (self.dossier, &self.dossier.graph);
         let run_together = |theirs: &Letter, movers: &Letter| {
-            let is_unseen = |typing| !dossier.had_seen(typing, dossier.graph.origin(movers.char).0);
-            movers.typing.is_none()
-                && [theirs, movers]
-                    .iter()
-                    .all(|it| it.is_kept() && dossier.letter(it.char).is_ascii_alphanumeric())
-                && theirs.typing.is_some_and(is_unseen)
+            let Some(typing) = theirs.typing.filter(|_| movers.typing.is_none()) else {
+                return false;
+            };
+            let [own, other] = [theirs, movers].map(|it| graph.origin(it.char));
+            let is_word =
+                [theirs, movers].iter().all(|it| dossier.letter(it.char).is_ascii_alphanumeric());
+            // What they replaced may be excluded, with the deletion of the mover's letters.
+            let is_on_excluded = || {
+                !self.note.is_excluded
+                    && self.anchor_of(own.0).is_some_and(|it| !dossier.counts_char(it.char))
+            };
+            !self.hearings.have_heard(typing)
+                && is_word
+                && (!dossier.had_seen(typing, other.0) || is_on_excluded())
         };
-        word.letters
-            .windows(2)
-            .any(|it| run_together(&it[0], &it[1]) || run_together(&it[1], &it[0]))
+        let kept = Vec::from_iter(letters.iter().filter(|it| it.is_kept()));
+        kept.windows(2).any(|it| run_together(it[0], it[1]) || run_together(it[1], it[0]))
+    }
+
+    /// Whether what colleagues typed in a word was marked before they knew of the move, or has lines that a choice added.
+    fn is_garbled(&self, word: &Word) -> bool {
+        let dossier = self.dossier;
+        word.letters.iter().filter(|it| it.typing.is_some() && it.is_kept()).any(|it| {
+            let (typing, mut marks) =
+                (dossier.graph.origin(it.char).0, dossier.counted_notes_at(it.char));
+            let is_open = |mark: Op| {
+                dossier.sides_of(mark).is_some_and(|it| !it.is_empty())
+                    && !dossier.is_settled(mark)
+                    && !self.note.is_excluded
+                    && self.is_apart(mark)
+            };
+            marks.any(is_open)
+                || (it.is_newline
+                    || dossier.graph.origin(it.char).1.len() > 2 * limits::MOVED_CHARS)
+                    && !self.hearings.include(typing)
+                    && dossier.is_part_of_choice(typing)
+        })
     }
 
     /// What makes the copy of a word read as a colleague had it, or else as all of them together did. The
@@ -238,12 +268,32 @@ impl Inquest<'_, '_> {
     ) -> Vec<Hunk> {
         let dossier = self.dossier;
         let side = side.and_then(|it| word.sides.get(&it)).or(word.sides.values().next());
-        let side = side.filter(|_| word.is_contested());
+        // What they typed for a deletion is theirs, even if another has replaced it since.
+        let side = side.filter(|_| word.is_contested()).map(|&last| {
+            let typed = word.letters.iter().filter_map(|it| it.typing);
+            let later = typed.filter(|&it| dossier.graph.reaches(it, last));
+            later
+                .max_by_key(|&it| (dossier.graph.position(it).1, dossier.graph.id(it)))
+                .unwrap_or(last)
+        });
         let sees = |edit| {
-            side.is_none_or(|&it| dossier.had_seen(it, edit) || self.hearings.have_heard(edit))
+            side.is_none_or(|it| dossier.had_seen(it, edit) || self.hearings.have_heard(edit))
         };
-        let had =
-            |it: &Letter| it.typing.is_none_or(sees) && !it.deletions.iter().any(|&it| sees(it));
+        // What an earlier choice put in the place of the same letters is a rival to theirs.
+        let is_heard = |edit: &Op| self.hearings.have_heard(*edit);
+        let has_rival = word
+            .letters
+            .iter()
+            .any(|it| it.deletions.iter().any(is_heard) && !it.deletions.iter().all(is_heard));
+        let is_rival = |typing: Op| {
+            has_rival
+                && is_heard(&typing)
+                && word.sides.values().all(|&it| !dossier.had_seen(it, typing))
+        };
+        let had = |it: &Letter| {
+            it.typing.is_none_or(|it| sees(it) && !is_rival(it))
+                && !it.deletions.iter().any(|&it| sees(it))
+        };
         let (mut hunks, mut start, mut typed) = (Vec::new(), word.slots.start, Vec::new());
         for (letter, copy) in word.letters.iter().zip(word.copies).filter(|it| had(it.0)) {
             match *copy {

@@ -172,7 +172,8 @@ impl Note {
         }
     }
 
-    /// Whether the mover replaced some words of those lines after cutting them, as only the import of an older file does.
+    /// Whether the mover replaced some words of those lines, and cut those words too. Only the import of an older file
+    /// does both, and it may be either of the two.
     fn is_overtaken(&self, dossier: &Dossier, edit: Op) -> bool {
         let (graph, Move { first, last, cut, copy }) = (&dossier.graph, &self.moved);
         // Whoever restores an excluded change deletes again too, and names that change in a mark at the copy.
@@ -200,7 +201,7 @@ impl Note {
                 && !has_restored_change()
         };
         edit != *cut
-            && graph.reaches(edit, *cut)
+            && (graph.reaches(edit, *cut) || graph.reaches(*cut, edit))
             && (cuts_again(edit)
                 || is_insertion(&graph.piece(edit)) && graph.prev(edit).is_some_and(cuts_again))
     }

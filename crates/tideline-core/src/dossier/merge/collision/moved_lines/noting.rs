@@ -41,8 +41,36 @@ impl Author<'_> {
         &mut self,
         first: Op,
     ) -> Result<(), Refusal> {
-        let notes = self.moved_lines(first);
-        notes.into_iter().try_for_each(|it| self.edit(&Edit::MovedLines(it)).map(drop))
+        for moved in self.moved_lines(first) {
+            let cut = moved.cut;
+            let note = self.edit(&Edit::MovedLines(moved))?;
+            let marks = self.marks_of_revived(note, cut).unwrap_or_default();
+            marks.iter().try_for_each(|it| self.edit(it).map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// A mark for each line that the import of an older file has moved, though it had been deleted since. Its author
+    /// had seen that deletion, so nothing else would say that the file lacked it.
+    fn marks_of_revived(&self, note: Op, cut: Op) -> Option<Vec<Edit>> {
+        let (dossier, is_new) = (self.dossier(), cut >= self.start());
+        let last =
+            self.graph().prev(self.start()).filter(|_| is_new && self.recorder.is_planned())?;
+        let mut trail = Trail::new(dossier);
+        let deleted = trail.deleted_by(cut)?;
+        let pairs = trail.pairs(note, &deleted)?;
+        let lines = pairs.split(|it| dossier.letter(it.0) == '\n');
+        let mark = |&(source, at): &(Char, Char)| {
+            let mut sides = trail.deletions_of(source)?;
+            // One cut may move some lines, and delete others.
+            let is_move = |cut: Op, trail: &mut Trail| {
+                trail.copies_by(cut, source).is_none_or(|it| !it.is_empty())
+                    || dossier.moves_out_of(source..source + 1).any(|it| it.1.cut == cut)
+            };
+            sides.retain(|&it| dossier.had_seen(last, it) && !is_move(it, &mut trail));
+            (!sides.is_empty()).then_some(Edit::Mark { at, sides })
+        };
+        Some(lines.filter_map(<[_]>::first).filter_map(mark).collect())
     }
 
     fn moved_lines(&self, first: Op) -> Vec<Move> {

@@ -222,7 +222,7 @@ impl Author<'_> {
         recorder.record_all(dossier).iter().try_for_each(|record| self.edit(record).map(drop))?;
         plan.covered.iter().try_for_each(|choice| self.choose(choice).map(drop))?;
         let start = self.edit(&self.dossier().firm_mark(plan.at, plan.sides.clone()))?;
-        plan.rewrites.iter().try_for_each(|rewrite| self.rewrite(rewrite))?;
+        plan.rewrites.iter().try_for_each(|rewrite| self.rewrite(rewrite).map(drop))?;
         self.note_copies(start, start..self.graph().end(), &plan.originals)?;
         // If a colleague makes the same choice meanwhile, the two have then moved the same new lines.
         self.note_moved_lines(start)?;

@@ -31,6 +31,7 @@ impl Inquest<'_, '_> {
     /// the last to its neighbour, since nobody can say where the two should then be.
     pub(super) fn source(&mut self) -> Option<Vec<Vec<Letter>>> {
         let mut letters = self.walk()?;
+        self.leave_out_other_lines(&mut letters)?;
         self.revive_withdrawn_moves(&mut letters)?;
         self.revive_cleared_remains(&mut letters);
         // A newline that is typed before the first word makes a line above, which has not been moved.
@@ -73,6 +74,43 @@ impl Inquest<'_, '_> {
                 && it[0].changes().all(|it| self.hearings.have_heard(it)))
         });
         Some(lines)
+    }
+
+    /// Leaves out what colleagues typed in the middle of a line of which the mover took nothing.
+    fn leave_out_other_lines(&mut self, letters: &mut Vec<Letter>) -> Option<()> {
+        let (dossier, text) = (self.dossier, &self.dossier.text);
+        if self.note.is_excluded || letters.iter().all(|it| it.typing.is_none()) {
+            return Some(());
+        }
+        let is_moved = BTreeMap::from_iter(letters.iter().map(|it| (it.char, it.typing.is_none())));
+        // The addresses of the last line that was read, and where any letters of others begin in it.
+        let (mut last, mut foreign) = (None::<(u64, Option<u64>)>, BTreeSet::new());
+        for char in
+            letters.iter().filter(|it| it.typing.is_some() && !it.is_newline).map(|it| it.char)
+        {
+            if last.is_none_or(|it| it.0 < text.address(char)) {
+                let is_letter = |it: &Char| dossier.letter(*it) != '\n';
+                let earlier = std::iter::successors(Some(char), |&it| Some(text.previous(it)));
+                let earlier = earlier.take_while(|&it| dossier.graph.is_text(it));
+                let mut line = Vec::from_iter(
+                    earlier.filter(|&it| dossier.counts_char(it)).take_while(is_letter),
+                );
+                line.reverse();
+                line.extend(
+                    text.following(char)
+                        .flatten()
+                        .filter(|&it| dossier.counts_char(it))
+                        .take_while(is_letter),
+                );
+                self.trail.spend(line.len())?;
+                let is_own = line.iter().any(|it| is_moved.get(it) == Some(&true));
+                let others = line.iter().find(|it| !is_own && !is_moved.contains_key(it));
+                last = Some((text.address(*line.last()?), others.map(|&it| text.address(it))));
+            }
+            foreign.extend(last?.1.filter(|&it| it < text.address(char)).map(|_| char));
+        }
+        letters.retain(|it| !foreign.contains(&it.char));
+        Some(())
     }
 
     /// Forgets a colleague's cut of a line if that was a move too, and their copy has been deleted since. Of

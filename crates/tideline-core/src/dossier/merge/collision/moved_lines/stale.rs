@@ -12,7 +12,8 @@ use super::{
     source::Letter,
 };
 use crate::{
-    Char, Collision, Dossier, Key, Op, Ruling, Wording, dossier::merge::collision::sentences,
+    Char, Collision, Dossier, Key, Op, Ruling, Wording,
+    dossier::merge::collision::{seams::repeats, sentences},
     limits,
 };
 
@@ -98,7 +99,8 @@ impl Dossier {
         &self,
         places: &mut Vec<Char>,
     ) -> Vec<Collision> {
-        let mut moves = self.outermost(self.read_moved_lines(|it| it.collision()));
+        let moves = self.outermost(self.read_moved_lines(|it| it.collision())).into_iter();
+        let mut moves = Vec::from_iter(moves.map(|it| self.without_unsound_wordings(it)));
         if moves.is_empty() {
             return moves;
         }
@@ -200,7 +202,17 @@ impl Dossier {
         }
         let has_moved_on =
             |it: &Char| old.remains.contains(it) && !old.include(self.text.address(*it));
-        if sentence.is_merged && chars.iter().any(has_moved_on) {
+        // A choice for other lines keeps this one's own dispute open by a mark at its start.
+        let is_hosts = |&mark: &Op| {
+            self.counted_notes_at(chars[0]).any(|it| it == mark)
+                && rest.first() == chars.first()
+                && !self.is_doubt(mark)
+                && !parties.are_sides_of(self, mark)
+                && self.moves_into(chars[0]..chars[0] + 1).next().is_some()
+        };
+        if sentence.is_merged && chars.iter().any(has_moved_on)
+            || sentence.open_marks.iter().any(is_hosts)
+        {
             return false;
         }
         // The merge has run the remains into their neighbours, each of which must read as someone had it.
@@ -357,7 +369,8 @@ impl Inquest<'_, '_> {
             .map(Some)
             .take(limits::RIVALS)
             .chain(rivals.is_empty().then_some(None));
-        let present = Vec::from_iter(self.dossier.text_at(root, positions.clone()).chars());
+        let now = self.dossier.text_at(root, positions.clone());
+        let present = Vec::from_iter(now.chars());
         let (mut wordings, mut all) = (Vec::<Wording>::new(), BTreeMap::new());
         for side in sides {
             let hunks =
@@ -378,12 +391,22 @@ impl Inquest<'_, '_> {
             letters.extend(kept(done..positions.end + 1));
             letters.first().is_none_or(|&it| it == '\n').then_some(())?;
             let text = String::from_iter(letters.iter().skip(1));
+            // If both have typed the same word, the marks of the sentences have it as each did.
+            if repeats(&now, &text) {
+                return None;
+            }
             let authors = side.map_or(Vec::from_iter(others.iter().copied()), |it| vec![it]);
             match wordings.iter_mut().find(|it| it.text == text) {
                 Some(same) => same.authors.extend(authors),
                 None if hunks.is_empty() && remains.is_empty() => {}
                 None => {
-                    all.insert(text.clone(), hunks);
+                    // To type the same words again would undo a colleague's deletion of them.
+                    let mut typed = hunks.iter().flat_map(|it| &it.letters);
+                    let is_same = remains.is_empty()
+                        && !text.is_empty()
+                        && text == now
+                        && typed.all(|it| it.0 != '\n');
+                    all.insert(text.clone(), if is_same { Vec::new() } else { hunks });
                     wordings.push(Wording { authors, text, ..Wording::default() });
                 }
             }

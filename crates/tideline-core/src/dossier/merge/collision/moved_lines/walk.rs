@@ -70,7 +70,9 @@ impl Inquest<'_, '_> {
                 {
                     return Some(walk.letters);
                 }
-                if is_newline && deletions.is_empty() && !is_within {
+                // A line that a choice has left beside these does not join them by being dropped.
+                let is_head = deletions.is_empty() || self.hearings.have_heard(typing);
+                if is_newline && is_head && !is_within {
                     let least = *shallowest.get_or_insert_with(|| self.shallowest(&walk.letters));
                     if least.is_none_or(|least| self.depth(char) <= least) {
                         return Some(walk.letters);
@@ -152,7 +154,7 @@ impl Inquest<'_, '_> {
             || self.anchor_of(typing).is_some_and(is_attached)
     }
 
-    fn anchor_of(&self, typing: Op) -> Option<Anchor> {
+    pub(super) fn anchor_of(&self, typing: Op) -> Option<Anchor> {
         match self.dossier.graph.piece(typing).effect() {
             Effect::Typed { anchor, .. } | Effect::Pasted { anchor, .. } => Some(anchor),
             _ => None,
@@ -225,7 +227,8 @@ impl Inquest<'_, '_> {
     fn depth(&mut self, head: Char) -> u8 {
         let mut words = self.layers.value_at(Attribute::PARAGRAPH, head).split(' ');
         let is_item = matches!(words.next(), Some("number" | "bullet"));
-        let depth = words.next().filter(|_| is_item).and_then(|it| it.parse::<u8>().ok());
+        let depth = words.next().filter(|_| is_item);
+        let depth = depth.and_then(|it| it.trim_end_matches('.').parse::<u8>().ok());
         depth.map_or(0, |it| it.saturating_add(1))
     }
 

@@ -52,6 +52,13 @@ struct Letter {
 /// What some strands would show, by the address of each one's head. A line begins with its head, even if it is the first.
 type Layout = BTreeMap<u64, Vec<Letter>>;
 
+impl Tangle {
+    pub fn retain_recipes(&mut self, is_kept: &[bool]) {
+        let mut kept = is_kept.iter();
+        self.recipes.retain(|_| kept.next() == Some(&true));
+    }
+}
+
 impl Dispute {
     /// What keeps it marked.
     pub(super) fn mark(&self, dossier: &Dossier) -> Edit {
@@ -93,6 +100,21 @@ impl Strands<'_> {
             let Some(frame) = self.frame_of(dispute, *root, slots) else { return Vec::new() };
             frames.push(frame);
         }
+        // The choice answers the sentences that have another line's stray letters, which must stay marked.
+        for letters in frames.iter().flat_map(Layout::values) {
+            let stray = letters.iter().find(|it| !dossier.is_blank(it.char));
+            let Some(&Letter { char, .. }) = stray.filter(|&&it| self.is_others_stray(dispute, it))
+            else {
+                continue;
+            };
+            if !tangle
+                .neighbours
+                .iter()
+                .any(|it| matches!(it, Edit::Mark { at, .. } if *at == char))
+            {
+                tangle.neighbours.push(dossier.firm_mark(char, Vec::new()));
+            }
+        }
         let index_of = |(root, slots): &(Char, Range<u32>)| {
             tangle
                 .passages
@@ -109,6 +131,8 @@ impl Strands<'_> {
                 .map(|(root, slots)| dossier.text_at(*root, slots.start..slots.end - 1)),
         );
         let mut wordings = Vec::<(Vec<Key>, Vec<Vec<Char>>, Vec<Option<String>>)>::new();
+        // A line that is typed straight after another's stray letters would part those from the rest of their own.
+        let mut premature = Vec::new();
         for (author, layout) in &offers {
             let mut outcomes = frames.clone();
             for (head, letters) in layout {
@@ -123,6 +147,11 @@ impl Strands<'_> {
                     .zip(&tangle.passages)
                     .map(|(it, (root, slots))| self.lines_in(*root, slots, it)),
             );
+            let parts_another = outcomes.iter().flat_map(|it| it.windows(2)).any(|it| {
+                it[1].kept.is_none()
+                    && dossier.letter(it[1].char) == '\n'
+                    && self.is_others_stray(dispute, it[0])
+            });
             let chars = Vec::from_iter(
                 outcomes.iter().map(|it| Vec::from_iter(it.iter().skip(1).map(|it| it.char))),
             );
@@ -140,6 +169,7 @@ impl Strands<'_> {
                         .zip(&tangle.passages)
                         .map(|(it, (_, slots))| dossier.hunks_for(slots, it));
                     tangle.recipes.push(hunks.collect());
+                    premature.extend(parts_another.then(|| chars.clone()));
                     wordings.push((vec![*author], chars, texts));
                 }
             }
@@ -151,7 +181,11 @@ impl Strands<'_> {
         let is_shown = |char: &Char| dossier.text.shown().contains(*char);
         let offered = offers.iter().flat_map(|it| it.1.values().flatten()).map(|it| it.char);
         let shown = dispute.strands.iter().flat_map(|it| it.chars.iter().copied().filter(is_shown));
+        // A side's line may be offered only in another's place, and still be changed in its own.
+        let layouts = Vec::from_iter(dispute.sides.iter().map(|it| self.layout_of(dispute, it)));
+        let had = layouts.iter().flat_map(|it| it.values().flatten()).map(|it| it.char);
         tangle.chars = offered
+            .chain(had)
             .chain(shown)
             .filter(|&it| dossier.counts_char(it) && dossier.letter(it) != '\n')
             .collect();
@@ -248,7 +282,22 @@ impl Strands<'_> {
                 ..Collision::default()
             }
         };
-        listed.into_iter().map(card).collect()
+        let is_due = Vec::from_iter(wordings.iter().map(|it| !premature.contains(&it.1)));
+        let vetted = |mut card: Collision| {
+            card.retain_wordings(&is_due);
+            dossier.without_unsound_wordings(card)
+        };
+        listed.into_iter().map(card).map(vetted).collect()
+    }
+
+    /// Whether a letter that is kept has outlived a line which is no part of a dispute.
+    fn is_others_stray(&mut self, dispute: &Dispute, letter: Letter) -> bool {
+        let strand = letter.kept.filter(|&it| it > 0).and_then(|_| self.at(letter.char));
+        strand.is_some_and(|strand| {
+            strand.was_dropped()
+                && !self.stands(&strand)
+                && dispute.strands.iter().all(|it| it.head != strand.head)
+        })
     }
 
     /// Each side's layout, after its author. If the dispute is one line that a colleague has moved, the side's
@@ -260,6 +309,9 @@ impl Strands<'_> {
         let places = dispute.strands.iter().filter(|it| is_one_line && self.stands(it));
         let places = Vec::from_iter(places);
         for (side, layout) in dispute.sides.iter().zip(&layouts) {
+            if dispute.strands.iter().any(|it| self.has_strays(side, it)) {
+                continue;
+            }
             let author = dossier.graph.author(side.edit);
             let is_away = |it: &(&u64, &Vec<Letter>)| {
                 places.iter().all(|place| dossier.text.address(place.head) != *it.0)
@@ -274,8 +326,21 @@ impl Strands<'_> {
         offers
     }
 
+    /// Whether a version has letters in a strand whose line it has dropped. Whoever restores excluded work, or imports an
+    /// older file, can leave them so without having crossed anyone.
+    fn has_strays(&mut self, version: &Version, strand: &Strand) -> bool {
+        let (dossier, shows) = (self.dossier, version.shows(self.dossier, strand));
+        let has_letters =
+            || strand.chars.iter().zip(&shows).any(|it| *it.1 && !dossier.is_blank(*it.0));
+        !strand.is_root()
+            && !shows[0]
+            && has_letters()
+            && strand.droppings().into_iter().any(|it| version.has(dossier, it))
+            && self.is_gone(strand.head)
+    }
+
     /// Whether the merged text has a strand as a line of its own.
-    fn stands(&self, strand: &Strand) -> bool {
+    pub(super) fn stands(&self, strand: &Strand) -> bool {
         let shows = strand.merged();
         if strand.is_root() { shows.contains(&true) && !strand.was_dropped() } else { shows[0] }
     }
@@ -292,8 +357,7 @@ impl Strands<'_> {
             let has_head = self.continued_by(version, strand).is_none();
             // Letters that have outlived their line are not typed around, but written again in a new one.
             let is_retyped = has_head
-                && !strand.is_root()
-                && !dossier.text.shown().contains(strand.head)
+                && (strand.is_root() || !dossier.text.shown().contains(strand.head))
                 && strand.was_dropped();
             let cells = (strand.first_letter()..shows.len()).filter(|&it| shows[it]);
             let chars =

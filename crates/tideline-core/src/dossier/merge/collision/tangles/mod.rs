@@ -13,6 +13,7 @@
 //! does excluded work that has just been restored.
 
 mod card;
+mod filling;
 mod settling;
 mod strand;
 mod ties;
@@ -25,6 +26,7 @@ use std::{
 };
 
 pub(super) use card::Tangle;
+use filling::Filling;
 pub(super) use settling::Untangling;
 use strand::{Kind, Strand, Strands};
 use version::{Knot, Version};
@@ -33,7 +35,9 @@ use super::{
     Collision, excerpt::Excerpt, inquiry::Inquiry, list::is_item, reader::Reader,
     sentence::runs_into,
 };
-use crate::{Attribute, Char, Dossier, Op, dossier::formatting::Layer, limits};
+use crate::{
+    Attribute, Char, Dossier, Edit, Op, dossier::formatting::Layer, graph::Effect, limits,
+};
 
 /// A mark that has been found, which a tangle may stand for.
 struct Seed {
@@ -208,6 +212,10 @@ impl Dossier {
                 covered.insert(cause);
             }
         }
+        covered.retain(|cause| {
+            matches!(cause, Cause::Sentence(_))
+                || parts[cause].iter().any(|&it| due.contains(&it) && moves_from(cause, it))
+        });
         let mut found = Vec::new();
         for &index in &due {
             let neighbours = causes[index]
@@ -228,8 +236,11 @@ impl Dossier {
             for &cause in &causes[index] {
                 match cause {
                     Cause::Sentence(first) => tangle.sentences.push(first),
+                    // A move that only shares a sentence with these lines is not theirs to settle.
                     Cause::Move(it) => {
-                        if let Some(stale) = &moves[it].lines {
+                        if let Some(stale) =
+                            moves[it].lines.as_ref().filter(|_| moves_from(&cause, index))
+                        {
                             tangle.covered.extend(stale.covered.iter().cloned());
                             disputes[index].notes.extend(stale.notes());
                         }
@@ -261,9 +272,10 @@ impl Dossier {
             let (root, at) = (self.root_of(first), self.position_of(first));
             !covered.contains(&Cause::Sentence(first))
                 || !is_shown(root, &(at..at))
-                    && self
-                        .describe(root, at..at + 1, reader)
-                        .is_some_and(|it| it.is_merged && !is_shown(root, &it.positions))
+                    && self.describe(root, at..at + 1, reader).is_some_and(|it| {
+                        !is_shown(root, &it.positions) && strands.is_garbled(&it)
+                            || self.marked_letters(&it).any(|it| !is_shown(root, &(it.1..it.1)))
+                    })
         });
         let moves =
             moves.into_iter().enumerate().filter(|it| !covered.contains(&Cause::Move(it.0)));
@@ -281,6 +293,18 @@ impl Dossier {
         };
         !self.collision_index.claimed.is_empty()
             || self.catalogue.documents.iter().any(|&it| has_records(self.graph.chars_of(it).start))
+    }
+
+    /// The open marks of a sentence that are at letters which show, each with the position of that.
+    fn marked_letters(&self, sentence: &Collision) -> impl Iterator<Item = (Op, u32)> {
+        sentence.open_marks.iter().filter_map(|&mark| {
+            let Effect::Edit(Edit::Mark { at, sides }) = self.graph.piece(mark).effect() else {
+                return None;
+            };
+            let is_at_letter = self.text.shown().contains(*at) && !self.is_blank(*at);
+            (is_at_letter && !sides.is_empty() && !self.is_settled(mark))
+                .then(|| (mark, self.position_of(*at)))
+        })
     }
 
     fn is_restorers_mark(&self, mark: Op) -> bool {
@@ -338,6 +362,23 @@ impl Strands<'_> {
             is_restored,
             is_beside_gap,
         })
+    }
+
+    /// Whether a marked sentence reads as nobody wrote it. Letters that have outlived their line do not make it a merge, if
+    /// the line was dropped by the import of a file that was older than they are.
+    fn is_garbled(&mut self, sentence: &Collision) -> bool {
+        let dossier = self.dossier;
+        let mut chars = dossier.text.chars_at(sentence.root, sentence.positions.clone());
+        let is_stray = |run: Range<Char>| {
+            let typing = self.dossier.graph.origin(run.end - 1).0;
+            self.at(run.end - 1).is_some_and(|strand| {
+                let mut droppings = strand.droppings().into_iter();
+                !self.stands(&strand) && droppings.any(|it| self.dossier.graph.reaches(it, typing))
+            })
+        };
+        sentence.is_merged
+            || dossier.marked_letters(sentence).next().is_some()
+            || chars.any(is_stray)
     }
 
     /// Whether the strand of a character is recorded to have been dropped, claimed or made the first line.
@@ -447,8 +488,10 @@ impl Strands<'_> {
             let ties =
                 ties.into_iter().flatten().filter(|it| it.edits.into_iter().any(is_disputed));
             let (guesses, ties): (Vec<_>, Vec<_>) = ties.partition(|it| it.is_guess);
-            let pairs = BTreeSet::from_iter(ties.iter().map(|it| it.edits));
-            let filled = Vec::from_iter(sides.iter().map(|it| knot.filled(it, &pairs)));
+            let filling = Filling::of(&knot, &ties);
+            let completed = Vec::from_iter(sides.iter().map(|it| filling.completed(it)));
+            let whole = completed.iter().zip(&sides).map(|(it, side)| it.as_ref().unwrap_or(side));
+            let filled = Vec::from_iter(whole.map(|it| filling.filled(it)));
             let mut more = Option::<Vec<_>>::from_iter(
                 ties.iter().flat_map(|it| &it.chars).map(|&it| self.at(it)),
             )?;
@@ -473,6 +516,7 @@ impl Strands<'_> {
                 && is_settled
                 && !runs_in
                 && guesses.is_empty()
+                && completed.iter().all(Option::is_none)
                 && strands.iter().any(|it| it.droppings().len() > 1);
             (!is_settled || is_run_in || is_agreed).then_some(())?;
             let is_claimed = |it: &Rc<Strand>| {

@@ -15,6 +15,7 @@ use super::{
         reader::Reader,
     },
     Tangle,
+    strand::Strands,
 };
 use crate::{
     ActError, Author, Char, Choice, Claim, ClaimKind, Dossier, Edit, Fingerprint, Op, Refusal,
@@ -90,11 +91,15 @@ impl Dossier {
             self.describe(self.root_of(first), at..at + 1, reader)
         };
         let mut described = Vec::from_iter(tangle.sentences.iter().filter_map(describe));
-        described.retain(|Collision { root, positions, is_merged, .. }| {
+        let mut strands = Strands::new(self);
+        described.retain(|sentence @ Collision { root, positions, .. }| {
             let shows = |it: &(Char, Range<u32>)| {
                 it.0 == *root && it.1.start <= positions.end && positions.start < it.1.end
             };
-            !is_merged || tangle.passages.iter().any(shows)
+            let is_within =
+                |at: u32| tangle.passages.iter().any(|it| it.0 == *root && it.1.contains(&at));
+            (tangle.passages.iter().any(shows) || !strands.is_garbled(sentence))
+                && self.marked_letters(sentence).all(|it| is_within(it.1))
         });
         let mut unmarked = Vec::new();
         for (root, slots) in &tangle.passages {
@@ -170,7 +175,7 @@ impl Author<'_> {
         let (others, start) = (&own[..own.len() - 1], own[own.len() - 1]);
         let answers =
             plan.answers.iter().map(|mark| self.edit(mark)).collect::<Result<Vec<_>, _>>()?;
-        plan.rewrites.iter().try_for_each(|rewrite| self.rewrite(rewrite))?;
+        plan.rewrites.iter().try_for_each(|rewrite| self.rewrite(rewrite).map(drop))?;
         self.note_copies(start, start..self.graph().end(), &plan.originals)?;
         self.claim_with_new_text(plan.claimed.clone(), start)?;
         // Its own edits may have signed doubts, which it answers too. Any firm mark that they signed is a neighbour's.

@@ -6,6 +6,7 @@
 use std::{
     cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     rc::Rc,
 };
 
@@ -88,14 +89,17 @@ impl Strand {
 
     /// For each of its characters, whether it shows with all the changes that count.
     pub fn merged(&self) -> Vec<bool> {
-        self.shows(|it| if it.change.counts { u32::MAX } else { 0 })
+        self.shows(|it| it.change.counts.then_some(0..u32::MAX).into_iter())
     }
 
-    /// The same with the part of each row that is before some seq.
-    pub fn shows(&self, end: impl Fn(&Row) -> u32) -> Vec<bool> {
+    /// The same with the parts of each row that are at some seqs.
+    pub fn shows<Seqs: Iterator<Item = Range<u32>>>(
+        &self,
+        had: impl Fn(&Row) -> Seqs,
+    ) -> Vec<bool> {
         let (mut shows, mut is_dropped) = (vec![false; self.chars.len()], false);
         for row in self.rows.iter().filter(|it| it.kind != Kind::Claim) {
-            if let Some(part) = row.change.during(0..end(row)) {
+            for part in had(row).filter_map(|it| row.change.during(it)) {
                 shows[part.cells].fill(!row.change.deletes);
                 is_dropped |= row.kind == Kind::Dropping;
             }
@@ -291,7 +295,9 @@ impl<'a> Strands<'a> {
         for (op, cells) in cuts {
             let takes_head = cells.start < first_letter;
             let is_blank = !strand.chars[first_letter..].iter().any(|&it| dossier.counts_char(it));
+            // A colleague may have typed a new line at the start of this one, whose letters are then in the next strand.
             if takes_head && (cells.end > first_letter || is_blank && !is_lead)
+                || takes_head && !is_lead && !strand.was_pushed_down && self.is_gone(strand.head)
                 || !takes_head && self.takes_first_line(op, strand.last())
                 || strand.was_pushed_down
                     && self

@@ -79,7 +79,8 @@ impl Strands<'_> {
                 let typing = graph.origin(range.start).0;
                 // Only text that was typed just before a claim can be part of its change.
                 let is_own = graph.reaches(op, typing)
-                    && graph.position(op).1 <= graph.position(typing).1 + limits::MOVE_EDITS;
+                    && graph.position(op).1 <= graph.position(typing).1 + limits::MOVE_EDITS
+                    && !self.is_replaced_under(op, range.start)?;
                 let edits = [op, if is_own { typing } else { op }];
                 ties.push(Tie {
                     edits,
@@ -91,6 +92,16 @@ impl Strands<'_> {
             }
         }
         Some(ties)
+    }
+
+    /// Whether a claim names a character as part of the old text. An import claims that before its edits, and again after.
+    fn is_replaced_under(&mut self, claim: Op, char: Char) -> Option<bool> {
+        let (dossier, graph) = (self.dossier, &self.dossier.graph);
+        let mut others = dossier.claims_at(char..char + 1).map(|it| it.1).filter(|&it| it != claim);
+        Some(
+            self.trail.deletions_of(char)?.iter().any(|&it| graph.reaches(it, claim))
+                || others.any(|it| graph.reaches(claim, it)),
+        )
     }
 
     /// The notes of moves out of a strand and into it, each with whether it is the latter, in order of their ids.

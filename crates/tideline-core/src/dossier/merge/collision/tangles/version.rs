@@ -3,8 +3,6 @@
 //! 1. A [`Version`] is an edit with all that its author had seen, and all that those edits had seen in turn.
 //! 2. It is *clean* unless it has the dropping of a line together with a change that crossed it, or was typed on
 //!    top of an open mark. The *sides* are the latest clean versions.
-//! 3. A side is [filled out](Knot::filled) with every other change that touches none of its own, so that to
-//!    choose it undoes only what is in dispute.
 
 use std::{
     cell::RefCell,
@@ -14,10 +12,7 @@ use std::{
     rc::Rc,
 };
 
-use super::{
-    super::change::{Change, overlap},
-    strand::{Kind, Row, Strand},
-};
+use super::strand::{Kind, Row, Strand};
 use crate::{
     Dossier, Edit, Op,
     graph::{BranchId, Effect},
@@ -25,7 +20,7 @@ use crate::{
 };
 
 /// Some seqs on each branch, in order and apart.
-type Seqs = BTreeMap<BranchId, Vec<Range<u32>>>;
+pub(super) type Seqs = BTreeMap<BranchId, Vec<Range<u32>>>;
 
 /// The end of what one edit had seen of each branch.
 type Horizons = Rc<[(BranchId, u32)]>;
@@ -34,13 +29,15 @@ type Horizons = Rc<[(BranchId, u32)]>;
 pub(super) struct Version {
     pub edit: Op,
     /// For each branch that changed the strands, the end of the counted edits that it has.
-    ends: BTreeMap<BranchId, u32>,
+    pub(super) ends: BTreeMap<BranchId, u32>,
+    /// The later edits that it has been [filled out](super::filling) with.
+    pub(super) filling: Seqs,
 }
 
 /// Some strands that are judged together.
 pub(super) struct Knot<'a> {
-    dossier: &'a Dossier,
-    strands: &'a [Rc<Strand>],
+    pub(super) dossier: &'a Dossier,
+    pub(super) strands: &'a [Rc<Strand>],
     /// The counted changes, claims and choices.
     events: Seqs,
     /// The first excluded change on each branch.
@@ -50,7 +47,7 @@ pub(super) struct Knot<'a> {
     /// The pairs of edits that no clean version has both of, unless it has a choice which saw them.
     clashes: BTreeSet<[Op; 2]>,
     /// Its choices, and the marks that choices have settled.
-    settled: BTreeSet<Op>,
+    pub(super) settled: BTreeSet<Op>,
     /// Each choice that is in it or settled one of its marks, with the sides of those marks.
     choices: BTreeMap<Op, BTreeSet<Op>>,
     versions: RefCell<BTreeMap<Op, Rc<Version>>>,
@@ -66,7 +63,7 @@ impl Dossier {
 
 impl Version {
     /// The end of what it has of a branch. Excluded edits are in it only if its own author had seen them.
-    fn end(&self, dossier: &Dossier, branch: BranchId, counts: bool) -> u32 {
+    pub(super) fn end(&self, dossier: &Dossier, branch: BranchId, counts: bool) -> u32 {
         let known = self.ends.get(&branch).copied().filter(|_| counts);
         known.unwrap_or_else(|| dossier.horizon(self.edit, branch))
     }
@@ -74,11 +71,19 @@ impl Version {
     pub fn has(&self, dossier: &Dossier, edit: Op) -> bool {
         let (branch, seq) = dossier.graph.position(edit);
         seq < self.end(dossier, branch, true)
+            || self.filling.get(&branch).is_some_and(|it| has_any(it, seq..seq + 1))
     }
 
     /// For each character of a strand, whether it shows.
     pub fn shows(&self, dossier: &Dossier, strand: &Strand) -> Vec<bool> {
-        strand.shows(|it| self.end(dossier, it.branch, it.change.counts))
+        strand.shows(|Row { branch, change, .. }| {
+            let (seqs, end) = (change.seqs(), self.end(dossier, *branch, change.counts));
+            let filling =
+                self.filling.get(branch).filter(|_| change.counts).map_or(&[][..], |it| it);
+            let later = &filling[filling.partition_point(|it| it.end <= seqs.start)..];
+            std::iter::once(0..end)
+                .chain(later.iter().take_while(move |it| it.start < seqs.end).cloned())
+        })
     }
 }
 
@@ -198,6 +203,7 @@ impl<'a> Knot<'a> {
         Some(Version {
             edit: versions.first()?.edit,
             ends: self.events.keys().filter_map(least).collect(),
+            filling: Seqs::new(),
         })
     }
 
@@ -287,7 +293,7 @@ impl<'a> Knot<'a> {
                 waiting.extend(last.filter(|&it| followed.insert(it)));
             }
         }
-        let version = Rc::new(Version { edit, ends });
+        let version = Rc::new(Version { edit, ends, filling: Seqs::new() });
         self.versions.borrow_mut().insert(edit, version.clone());
         version
     }
@@ -340,128 +346,16 @@ impl<'a> Knot<'a> {
         };
         !self.open_marks.iter().any(is_on_top) && !self.clashes.iter().any(is_open)
     }
-
-    /// A side with each other counted change that was made on just what the side has in those sentences, as far along
-    /// each log as that is so. Of the two edits in each of some `ties`, it takes both or neither.
-    pub fn filled(&self, side: &Version, ties: &BTreeSet<[Op; 2]>) -> Version {
-        let (dossier, graph) = (self.dossier, &self.dossier.graph);
-        let zones =
-            Vec::from_iter(self.strands.iter().map(|it| (it.by_zone(true), it.by_zone(false))));
-        let mut steps = BTreeMap::<BranchId, BTreeMap<u32, Step>>::new();
-        for (index, strand) in self.strands.iter().enumerate() {
-            for (zone, row, change) in strand.rows_by_zone().filter(|it| it.1.change.counts) {
-                let Some(change) = change.during(side.ends[&row.branch]..u32::MAX) else {
-                    continue;
-                };
-                let step = steps.entry(row.branch).or_default().entry(change.seq).or_default();
-                step.end = step.end.max(change.seqs().end);
-                step.zones.insert((index, zone));
-            }
-        }
-        let is_later =
-            |&&it: &&Op| !side.has(dossier, it) && self.version(it).has(dossier, side.edit);
-        let later_choices = Vec::from_iter(self.settled.iter().filter(is_later).copied());
-        let fits = |version: &Version, own: BranchId, seq: u32, step: &Step| {
-            let theirs = self.version(graph.branch(own).op_at(seq));
-            // A choice that was made between the sides is all one change, though it may have been undone.
-            let is_of_choice = later_choices.iter().any(|&it| theirs.has(dossier, it));
-            !is_of_choice
-                && step.zones.iter().all(|&(strand, zone)| {
-                    let (counted, excluded) = (&zones[strand].0[zone], &zones[strand].1[zone]);
-                    let agree = |seqs: &Seqs, counts| {
-                        seqs.iter().all(|(&id, seqs)| {
-                            let [one, other] =
-                                [version, &theirs].map(|it| it.end(dossier, id, counts));
-                            counts && id == own || !has_any(seqs, one.min(other)..one.max(other))
-                        })
-                    };
-                    agree(counted, true) && agree(excluded, false)
-                })
-        };
-        let mut logs = Vec::from_iter(steps.iter().filter_map(|(&id, steps)| {
-            Some((graph.id(graph.branch(id).op_at(*steps.keys().next()?)), id, steps))
-        }));
-        logs.sort_unstable_by_key(|it| it.0);
-        let mut bars = BTreeMap::<BranchId, u32>::new();
-        for _ in 0..limits::MOVES_FOLLOWED {
-            let mut version = side.clone();
-            for _ in 0..limits::SIDES {
-                let before = version.ends.clone();
-                for &(_, id, steps) in &logs {
-                    let bar = bars.get(&id).copied().unwrap_or(u32::MAX);
-                    for (&seq, step) in steps.range(version.ends[&id]..) {
-                        if seq >= bar || !fits(&version, id, seq, step) {
-                            break;
-                        }
-                        version.ends.insert(id, step.end.min(bar));
-                    }
-                }
-                if version.ends == before {
-                    break;
-                }
-            }
-            let halves = ties.iter().flat_map(|&[one, other]| [[one, other], [other, one]]);
-            let mut halves = halves
-                .filter(|&[one, other]| {
-                    version.has(dossier, one)
-                        && !side.has(dossier, one)
-                        && !version.has(dossier, other)
-                })
-                .peekable();
-            if halves.peek().is_none() {
-                return version;
-            }
-            for (id, seq) in halves.map(|it| graph.position(it[0])) {
-                let bar = bars.entry(id).or_insert(seq);
-                *bar = seq.min(*bar);
-            }
-        }
-        side.clone()
-    }
 }
 
-/// An edit or a row of keystrokes that a side may be filled out with.
-#[derive(Default)]
-struct Step {
-    /// The end of its seqs.
-    end: u32,
-    /// The index of each strand that it bears on, and of the zone in that.
-    zones: BTreeSet<(usize, usize)>,
-}
-
-impl Strand {
-    fn zones_at(&self, cells: &Range<usize>) -> Range<usize> {
-        let first = self.zones.partition_point(|it| it.end <= cells.start);
-        first..first + self.zones[first..].iter().take_while(|it| overlap(it, cells)).count()
-    }
-
-    /// The part of each row that bears on each zone, after the index of that.
-    fn rows_by_zone(&self) -> impl Iterator<Item = (usize, &Row, Change)> {
-        self.rows.iter().flat_map(move |row| {
-            self.zones_at(&self.reach(row)).map(move |zone| {
-                (zone, row, row.change.at(&self.zones[zone]).unwrap_or_else(|| row.change.clone()))
-            })
-        })
-    }
-
-    /// The edits that bear on each zone: those that count, or else the others.
-    fn by_zone(&self, counts: bool) -> Vec<Seqs> {
-        let mut zones = vec![Vec::new(); self.zones.len()];
-        for (zone, row, change) in self.rows_by_zone().filter(|it| it.1.change.counts == counts) {
-            zones[zone].push((row.branch, change.seqs()));
-        }
-        zones.into_iter().map(|it| seqs_of(it.into_iter())).collect()
-    }
-}
-
-fn seqs_of(all: impl Iterator<Item = (BranchId, Range<u32>)>) -> Seqs {
+pub(super) fn seqs_of(all: impl Iterator<Item = (BranchId, Range<u32>)>) -> Seqs {
     let mut found = Seqs::new();
     all.for_each(|(id, seqs)| found.entry(id).or_default().push(seqs));
     found.into_iter().map(|(id, seqs)| (id, crate::ranges::union(seqs.into_iter()))).collect()
 }
 
 /// Whether any of some seqs, which are in order, is in a range.
-fn has_any(seqs: &[Range<u32>], within: Range<u32>) -> bool {
+pub(super) fn has_any(seqs: &[Range<u32>], within: Range<u32>) -> bool {
     let next = seqs.get(seqs.partition_point(|it| it.end <= within.start));
     !within.is_empty() && next.is_some_and(|it| it.start < within.end)
 }

@@ -1,0 +1,83 @@
+//! Answering what changes nothing, beside the one connection that writes.
+//!
+//! Each answer is of one state of the file, and SQLite shows a reader no post before that is durable.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use rusqlite::{Connection, OpenFlags, Result};
+use tideline_core::Key;
+use tideline_mailbox::wire::{Alarms, Page, Reply, Request};
+
+use super::{alarms, listing, part::Part, slots, soundness, store::keep_statements};
+
+/// One more connection to a [store](super::Store)'s file. Whatever it cannot answer is for the store,
+/// which also deals with damage. Clones are the same connection.
+#[derive(Clone)]
+pub(super) struct Reader {
+    /// There is none if the store cannot share its file.
+    database: Arc<Mutex<Option<Connection>>>,
+    is_crowded: Arc<AtomicBool>,
+}
+
+impl Reader {
+    pub fn new(is_crowded: Arc<AtomicBool>) -> Self {
+        Self { database: Arc::default(), is_crowded }
+    }
+
+    /// Waits for the read that is under way, and goes on with the file at `path`, or with none.
+    pub fn attach(&self, path: Option<&Path>) {
+        let open = |path| {
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+            let database = tideline_platform::sqlite::open(path, flags)?;
+            database.execute_batch("PRAGMA cell_size_check = ON")?;
+            keep_statements(&database).map(|()| database)
+        };
+        *self.database() = path.and_then(|path| open(path).ok());
+    }
+
+    /// As [`Store::answer`](super::Store::answer), unless something has to be written.
+    pub fn answer(&self, caller: Key, request: &Request, now_s: u32) -> Option<Reply> {
+        let answer = |database: &Connection| match request {
+            _ if request.is_adding() => Ok(None),
+            Request::Slot { slot, .. } => slots::list(database, *slot).map(Some),
+            Request::Fetch { mailbox, serials, hashes } => {
+                listing::bodies(database, *mailbox, caller, serials, hashes).map(Some)
+            }
+            Request::Exchange { mailbox, collect, .. } => {
+                let hearing = alarms::hearing(database, *mailbox, caller, collect.known_audience)?;
+                if !hearing.is_noted {
+                    return Ok(None);
+                }
+                let page =
+                    listing::page(database, *mailbox, caller, collect, hearing.alarm, now_s)?;
+                Ok(Some(Reply::Page(Page { is_crowded: self.is_crowded.load(Relaxed), ..page })))
+            }
+        };
+        self.read(answer)?
+    }
+
+    pub fn alarms(&self, recipient: Key) -> Option<Alarms> {
+        self.read(|database| alarms::all(database, recipient))
+    }
+
+    /// Whether a part of the file was seen to have no damage.
+    pub fn vouches_for(&self, part: Part) -> bool {
+        self.read(|database| soundness::check(database, part)).is_some()
+    }
+
+    fn read<T>(&self, work: impl FnOnce(&Connection) -> Result<T>) -> Option<T> {
+        let mut database = self.database();
+        let transaction = database.as_mut()?.transaction().ok()?;
+        work(&transaction).ok()
+    }
+
+    fn database(&self) -> MutexGuard<'_, Option<Connection>> {
+        self.database.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

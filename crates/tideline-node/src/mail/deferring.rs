@@ -1,0 +1,61 @@
+//! Letting a colleague bring what a returning laptop has missed, unless that [is short](super::backlog) at the hub, and
+//! be sent its user's work before that is posted.
+//!
+//! Both at once would send it all twice down one line, and a hub would send every laptop the night's parcels
+//! in its busiest minute. Removals do not wait for this: [word](super::word) of them is asked for at once.
+
+use std::time::Instant;
+
+use tideline_net::Endpoint;
+use tokio::time::timeout;
+
+use super::{route::Route, visiting::on_thread};
+use crate::{Peer, Summary, limits};
+
+/// Waits for a few seconds, unless no colleague is at a hub, one turns out to have nothing new, or the user adds anything.
+pub(super) async fn to_colleagues(peer: &Peer, endpoint: &Endpoint, route: &Route) {
+    let (began, id) = (Instant::now(), route.dossier);
+    let Some(before) = peer.state().summary(id).filter(|it| it.complete && !it.is_withholding)
+    else {
+        return;
+    };
+    if !peer.is_roaming() || route.read_bookmark(peer).is_none() {
+        return;
+    }
+    while began.elapsed() < limits::MAIL_DEFERENCE && route.progress.borrow().outdated < Some(began)
+    {
+        let awaits_roll =
+            endpoint.awaits_roll(&route.hub) && began.elapsed() < limits::MAIL_ROLL_PATIENCE;
+        if !(awaits_roll || is_anyone_present(peer, endpoint, route))
+            || is_nothing_new(peer, route, before.operations).await
+        {
+            return;
+        }
+        let review = if awaits_roll { limits::MAIL_REVIEW } else { limits::MAIL_DEFERENCE / 10 };
+        if timeout(review, route.summons.notified()).await.is_ok() {
+            return;
+        }
+    }
+}
+
+/// Whether a hub says that some colleague in the dossier is there.
+pub(super) fn is_anyone_present(peer: &Peer, endpoint: &Endpoint, route: &Route) -> bool {
+    let summary = peer.state().summary(route.dossier);
+    let mut members = summary.iter().flat_map(|it| &it.members);
+    members.any(|it| *it != peer.key() && endpoint.is_present(&it.0))
+}
+
+/// Whether a sync with some colleague has ended, and left the dossier with so many operations.
+async fn is_nothing_new(peer: &Peer, route: &Route, operations: u32) -> bool {
+    let Some((worker, partners)) = peer.state().dossiers.get(&route.dossier).and_then(|slot| {
+        let partners = Vec::from_iter(slot.streams.keys().copied());
+        Some((slot.open_worker()?.clone(), partners)).filter(|it| !it.1.is_empty())
+    }) else {
+        return false;
+    };
+    let look = on_thread(&worker, move |open| {
+        let has_ended = |&key| open.replica.progress(key).is_some_and(|it| it.is_caught_up);
+        Summary::count(&open.replica) == operations && partners.iter().any(has_ended)
+    });
+    look.await.unwrap_or(false)
+}

@@ -1,0 +1,206 @@
+//! What a laptop may conclude from the urgent parcels alone.
+
+use anyhow::{Context, Result};
+use tideline_core::{Author, Deed, OpId, Role};
+use tideline_hub::Store;
+use tideline_mail_sim::{Lie, Office, junk, key, seed};
+use tideline_mailbox::{Bookmark, Duty, Request, Sealer, Visit, wire::MailboxId};
+
+type Question = fn(&Bookmark, OpId) -> Request;
+
+/// What someone asks who has saved nothing, though a visit may be under way.
+const AS_A_NEW_READER: Question = |_, dossier| Bookmark::default().ask_for_all_word(dossier);
+
+/// Has someone ask for word, and says whether that opens their gate.
+fn hears_all(office: &mut Office, name: &str) -> Result<bool> {
+    hears_all_by(office, name, Bookmark::ask_for_word)
+}
+
+fn hears_all_by(office: &mut Office, name: &str, ask: Question) -> Result<bool> {
+    let (dossier, person) = (office.dossier, &office.people[name]);
+    let saved = Bookmark::decode(&person.mailbox.encode(&person.laptop.replica));
+    let saved = saved.context("there is no bookmark")?;
+    let reply = office.hub.ask(key(name), &ask(&saved, dossier), office.now_s);
+    let (opened, person) = (Sealer::new(seed(name), dossier).open(reply), office.person(name)?);
+    Ok(person.mailbox.take_word(&mut person.laptop.replica, &saved, opened, 0))
+}
+
+fn office_where_ben_misses_a_removal() -> Result<Office> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.visits(&["ann", "ben"])?;
+    for _ in 0..50 {
+        office.write("ann", "An edit. ")?;
+        office.visits(&["ann"])?;
+    }
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"]).map(|()| office)
+}
+
+#[test]
+fn a_removal_behind_a_backlog_is_enforced_by_word_alone_and_the_next_visit_misses_nothing()
+-> Result<()> {
+    let mut office = office_where_ben_misses_a_removal()?;
+    assert!(office.serves("ben", "mal"));
+    assert!(hears_all(&mut office, "ben")? && !office.serves("ben", "mal"));
+    office.visits(&["ben"])?;
+    assert_eq!(office.text("ben"), office.text("ann"));
+    Ok(())
+}
+
+#[test]
+fn a_removal_by_an_admin_of_whom_he_has_not_heard_is_enforced_or_keeps_the_gate_shut() -> Result<()>
+{
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.visits(&["ben"])?;
+    office.invite("ann", "cy", Role::Admin)?;
+    office.visits(&["ann", "cy"])?;
+    office.remove("cy", "mal")?;
+    office.visits(&["cy"])?;
+    assert!(!hears_all(&mut office, "ben")? || !office.serves("ben", "mal"));
+    Ok(())
+}
+
+#[test]
+fn nothing_is_concluded_from_a_hub_that_has_lost_parcels_or_lists_what_cannot_be_read() -> Result<()>
+{
+    let mishaps: [fn(&mut Office); 4] = [
+        |office| office.days_pass(31),
+        |office| office.hub.store = Store::open(None, u64::MAX).expect("it is in memory"),
+        |office| office.hub.lie = Some(Lie::Misattributes),
+        |office| {
+            let post = junk(MailboxId::of(office.dossier), &["ben"], 0, true);
+            office.hub.store.answer(key("a stranger"), &post, office.now_s);
+        },
+    ];
+    for (nth, mishap) in mishaps.into_iter().enumerate() {
+        let mut office = office_where_ben_misses_a_removal()?;
+        mishap(&mut office);
+        assert!(!hears_all(&mut office, "ben")?, "mishap {nth}");
+        assert!(!hears_all_by(&mut office, "ben", Bookmark::ask_for_all_word)?, "mishap {nth}");
+    }
+    Ok(())
+}
+
+#[test]
+fn someone_who_has_never_read_a_mailbox_hears_its_removals_by_word_unless_it_has_lost_any()
+-> Result<()> {
+    for days in [0, 31] {
+        let mut office = Office::of_editors(&["ben", "mal"])?;
+        office.write("ann", "An edit. ")?;
+        office.remove("ann", "mal")?;
+        office.visits(&["ann"])?;
+        office.days_pass(days);
+        assert!(office.serves("ben", "mal"));
+        assert_eq!(hears_all_by(&mut office, "ben", AS_A_NEW_READER)?, days == 0);
+        assert_eq!(office.serves("ben", "mal"), days > 0);
+    }
+    Ok(())
+}
+
+/// Cy is no member to Ben, so what she leaves raises no alarm for him.
+#[test]
+fn a_removal_by_someone_who_contests_her_own_is_heard_whatever_the_alarm() -> Result<()> {
+    let mut office =
+        Office::with(&[("cy", Role::Admin), ("dee", Role::Admin), ("ben", Role::Editor)], 0)?;
+    office.remove("cy", "dee")?;
+    office.remove("dee", "cy")?;
+    office.visits(&["dee", "ben", "cy"])?;
+    assert!(office.serves("ben", "dee"));
+    assert!(hears_all_by(&mut office, "ben", Bookmark::ask_for_all_word)?);
+    assert!(!office.serves("ben", "dee"));
+    Ok(())
+}
+
+/// Over 1 MiB of permissions follow the removal, so that the history goes in stages.
+#[test]
+fn a_removal_with_a_poster_who_is_cut_off_between_stages_is_not_missed() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal", "zed"])?;
+    office.visits(&["ann", "ben"])?;
+    office.remove("ann", "mal")?;
+    let grant = Deed::Grant(key("a reader"), Role::Reader);
+    for _ in 0..6 {
+        let grants =
+            |author: &mut Author| (0..1000).try_for_each(|_| author.deed(&grant).map(drop));
+        office.person("ann")?.laptop.sign(0, grants)?;
+    }
+    office.remove("ann", "zed")?;
+    office.make("ann", Visit::new(Duty::All), 1)?;
+
+    assert!(hears_all(&mut office, "ben")? && !office.serves("ben", "mal"));
+    office.visits(&["ben"])?;
+    assert!(office.serves("ben", "zed"), "all was posted at once");
+    office.visits(&["ann", "ben"])?;
+    assert!(!office.serves("ben", "zed"));
+    Ok(())
+}
+
+/// Cy takes Ann for removed, so what he leaves for her is not urgent.
+#[test]
+fn a_senior_whom_colleagues_take_for_removed_hears_their_removals_before_her_gate_opens() {
+    let story = || {
+        let people = [("ben", Role::Admin), ("cy", Role::Admin), ("mal", Role::Editor)];
+        let mut office = Office::with(&people, 0)?;
+        office.visits(&["ann"])?;
+        office.remove("ann", "ben")?;
+        office.remove("cy", "mal")?;
+        office.remove("ben", "ann")?;
+        office.visits(&["ben", "cy"])?;
+        let is_open = hears_all(&mut office, "ann")? && office.serves("ann", "mal");
+        office.visits(&["ann"])?;
+        anyhow::ensure!(!office.serves("ann", "mal"), "the hub does not have that removal for her");
+        anyhow::Ok(is_open)
+    };
+    assert!(!story().expect("the story is played"), "Ann's gate has opened to Mal");
+}
+
+#[test]
+fn word_is_trusted_again_once_her_removal_of_an_admin_is_left_and_others_never_doubt_it()
+-> Result<()> {
+    for admins in [&[("ben", Role::Admin)][..], &[("ben", Role::Admin), ("cy", Role::Admin)]] {
+        let mut office = Office::with(admins, 0)?;
+        office.visits(&["ann"])?;
+        office.remove("ann", "ben")?;
+        // A visit that collects everything, and is cut off before it posts, settles nothing.
+        office.make("ann", Visit::collecting(), u32::MAX)?;
+        office.restart("ann")?;
+        assert!(!hears_all(&mut office, "ann")?);
+        office.visits(&["ann"])?;
+        office.restart("ann")?;
+        assert!(hears_all(&mut office, "ann")?);
+        for &(name, _) in &admins[1..] {
+            assert!(hears_all(&mut office, name)? && !office.serves(name, "ben"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_of_an_editor_that_is_yet_to_be_left_casts_no_doubt_on_word() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    office.visits(&["ann"])?;
+    office.remove("ann", "mal")?;
+    assert!(hears_all(&mut office, "ann")?);
+    Ok(())
+}
+
+/// Dee has Ann's removal of Ben from Ann herself. Cy has only Ben's of Dee.
+#[test]
+#[should_panic(expected = "Dee's gate has opened to Mal")] // Known bug.
+fn a_bystander_whom_colleagues_take_for_removed_hears_their_removals_before_her_gate_opens() {
+    let story = || {
+        let (admin, editor) = (Role::Admin, Role::Editor);
+        let people = [("ben", admin), ("cy", admin), ("dee", editor), ("mal", editor)];
+        let mut office = Office::with(&people, 0)?;
+        office.visits(&["ann", "dee"])?;
+        office.remove("ann", "ben")?;
+        office.hand_over("ann", "dee")?;
+        office.remove("cy", "mal")?;
+        office.remove("ben", "dee")?;
+        office.visits(&["ben", "cy"])?;
+        let is_open = hears_all(&mut office, "dee")? && office.serves("dee", "mal");
+        office.visits(&["dee"])?;
+        anyhow::ensure!(!office.serves("dee", "mal"), "the hub does not have that removal for her");
+        anyhow::Ok(is_open)
+    };
+    assert!(!story().expect("the story is played"), "Dee's gate has opened to Mal");
+}
