@@ -2,7 +2,6 @@
 
 With CONTROL=1 he leaves it alone.
 Right result: laptops with the same operations quote the same words.
-Cause: `former_quotes` in the core's dossier/remarks.rs took the deletion that arrived first.
 """
 from clients import apart, ask, comment
 from office import FAULT, Peer, tell
