@@ -122,7 +122,7 @@ lint-web: web/node_modules
 	npm --prefix web run lint
 	for story in testing/stories/*/*.mjs; do node --check $$story || exit 1; done
 
-PYTHON_TOOLS = .ci/failures.py .ci/parts.py .ci/schedule.py testing/stories/run
+PYTHON_TOOLS = .ci/failures.py .ci/parts.py .ci/schedule.py testing/stories/run testing/soak/play
 lint-python: target/python
 	target/python/bin/ruff check .ci testing/stories $(PYTHON_TOOLS)
 	target/python/bin/mypy --strict --scripts-are-modules --cache-dir target/mypy $(PYTHON_TOOLS)
@@ -156,6 +156,14 @@ story-laptop: build
 
 known-bug-overload: build
 	testing/stories/run stops/overloaded_peers_miss_ten_seconds; test $$? = 1
+
+# Plays the chosen tests of real peers over and over on starved processors, and counts the failures.
+# STORIES are names, TESTS is a filter for nextest, and BROWSER has arguments for Playwright.
+SOAK_RUNS ?= 300
+.PHONY: soak
+soak: long-programs
+	TIDELINE_BIN=$${TIDELINE_BIN:-target/debug} testing/soak/play --runs $(SOAK_RUNS) $(SOAK_OPTIONS) \
+		$(if $(STORIES),--stories $(STORIES)) $(if $(TESTS),--tests '$(TESTS)') $(if $(BROWSER),--browser $(BROWSER))
 
 # The tests and stories that depend on a race, time or memory. Each part needs eight quiet cores.
 .PHONY: alone-programs test-alone alone-protocol alone-hub alone-storms alone-stories alone-timed alone-web

@@ -39,34 +39,30 @@ def check(run: Run) -> None:
         [Part("for-windows", "nice -n 12 make windows-programs", 1500)],
     )
 
-    # Real peers, with no compiler or simulator running. Half of the processors go to the tests that mostly
-    # wait. Those that measure time or memory have a quarter to themselves.
+    # Real peers, with no compiler or simulator running. No two parts share a processor, and each test has two or more.
+    run.stage([Part("test", "NEXTEST_TEST_THREADS=$(($(nproc) / 2)) make test " + TOGETHER, 900)])
     run.stage(
+        [Part("stories", "make stories", 1500, (1, 2))],
+        [Part("browser", "make test-long-web", 1200, (3, 4)), Part("long", "make test-long-rust", 900, (3, 4))],
+    )
+
+    # Those that measure time or memory run one at a time, on a quarter each.
+    run.stage(
+        [Part("storms", "make alone-storms", 1500, (1, 1))],
+        [Part("hub", "make alone-hub", 1000, (2, 2)), Part("lone-browser", "make alone-web", 600, (2, 2))],
         [
-            (
-                [
-                    Part("test", f"make test {TOGETHER}", 900, (1, 2)),
-                    Part("long", "make test-long-rust", 900, (1, 2)),
-                ],
-                [Part("browser", "make test-long-web", 1200, (1, 2))],
-                [Part("stories", "make stories", 1200, (1, 2))],
-                [Part("wine", "make under-wine", 1200, (1, 2))],
-            ),
-            # The year of imports takes half an hour by itself, so only a plain `make test-attacks` plays it.
-            Part("attacks", "make test-attacks ATTACK_OPTIONS='-- --skip for_a_year'", 900, (1, 2)),
-        ],
-        [
-            Part("hub", "make alone-hub", 1000, (3, 3)),
-            Part("lone-stories", "make alone-stories", 600, (3, 3)),
-            Part("lone-browser", "make alone-web", 600, (3, 3)),
+            Part("lone-stories", "make alone-stories", 900, (3, 3)),
             Part("scripts", "make -k demo scripts-small", 600, (3, 3)),
         ],
         [
-            Part("storms", "make alone-storms", 1000, (4, 4)),
             Part("protocol", "make alone-protocol", 600, (4, 4)),
             Part("timed", "make alone-timed", 600, (4, 4)),
+            Part("wine", "make under-wine", 1200, (4, 4)),
         ],
     )
+
+    # The year of imports takes half an hour by itself, so only a plain `make test-attacks` plays it.
+    run.stage([Part("attacks", "make test-attacks ATTACK_OPTIONS='-- --skip for_a_year'", 900)])
 
 
 def clean_commit() -> str | None:

@@ -22,10 +22,10 @@ So a race that fails one run of CI in five would take hours to meet in this way.
 
 ## Making threads late
 
-A race is lost when one thread wakes later than usual. [A small library](racy-tests.c) has the threads of `tideline` sleep now and then, after a futex, an `epoll_wait` or before a sync.
+A race is lost when one thread wakes later than usual. [A small library](../testing/soak/late.c) has the threads of `tideline` sleep now and then, after a futex, an `epoll_wait` or before a sync.
 A quarter of the threads do so one time in four, and the others seldom. Sleeping takes no processor, so more tests can run at once.
 
-    cc -O2 -shared -fPIC journal/racy-tests.c -o target/late.so
+    cc -O2 -shared -fPIC testing/soak/late.c -o target/late.so
     LD_PRELOAD=$PWD/target/late.so LATE_MS=250 npm --prefix web run test-long
 
 | Late by up to, ms | Stories | Tests of `cli` | Browser tests | Failed |

@@ -15,10 +15,10 @@ use crate::Key;
 /// The number of the protocol. It covers the framing and the rule, since peers under different rules
 /// would show different text for the same operations. It covers the kinds of operation too, since a
 /// peer gets nothing that follows one which it cannot read.
-pub const PROTOCOL: u32 = 9;
+pub const PROTOCOL: u32 = 10;
 
 /// The first protocol whose programs offer those names. Earlier ones just refuse a call.
-const FIRST_TO_TELL: u32 = 9;
+const FIRST_TO_TELL: u32 = 10;
 const OLDER_LISTENER: &[u8] = b"tideline/older";
 
 /// How another program's protocol compares with this one's.

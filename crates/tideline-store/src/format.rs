@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The version of everything in a home: its layout, its logs, and the operations in them.
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
 /// The earliest version that is still read. Each later one only adds to it, so an upgrade rewrites
 /// nothing, and no crash can leave it half done.
 const OLDEST_READABLE_VERSION: u32 = 3;

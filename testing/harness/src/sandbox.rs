@@ -13,9 +13,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tideline_netem::LastingPort;
 
 /// Waits for its input to end, which the kernel sees to even if the lab is killed outright. A dying
-/// peer may yet make a file, late if the disk is busy, hence the further tries.
-const JANITOR: &str =
-    r#"read _; kill -s KILL -- "-$1"; for _ in $(seq 30); do rm -rf "$2" && break; sleep 1; done"#;
+/// peer may yet make a file, late if the disk is busy, hence the further tries. Whoever sets
+/// `KEEP_HOMES` clears up the files themselves.
+const JANITOR: &str = r#"read _; kill -s KILL -- "-$1"; [ -z "$KEEP_HOMES" ] || exit
+    for _ in $(seq 30); do rm -rf "$2" && break; sleep 1; done"#;
 
 /// A temporary directory, and the processes that work in it. Three hundred peers and their homes
 /// are too much to leave behind, and a signal handler would not see a `kill -9`.

@@ -112,7 +112,7 @@ export class Office {
   async close() {
     await Promise.all(this.browsers.map((browser) => browser.close()));
     await Promise.all(this.laptops.map((laptop) => laptop.kill()));
-    rmSync(this.folder, { recursive: true });
+    if (!process.env.KEEP_HOMES) rmSync(this.folder, { recursive: true });
   }
 }
 

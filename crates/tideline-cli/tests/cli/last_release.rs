@@ -17,6 +17,7 @@ const FORMAT_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-4");
 const FORMAT_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
 const FORMAT_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-6");
 const FORMAT_7: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-7");
+const FORMAT_8: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-8");
 
 fn with_stored_home<'a>(sandbox: &'a Sandbox, stored: &str, name: &str) -> Result<Laptop<'a>> {
     let laptop = Laptop::new(sandbox, name)?;
@@ -59,14 +60,39 @@ fn assert_shows_as(sandbox: &Sandbox, laptop: &Laptop, stored: &str, name: &str)
 
 #[test]
 fn a_closed_a_killed_and_a_sealed_home_show_what_they_did() -> Result<()> {
-    for name in ["closed", "killed", "sealed"] {
-        let sandbox = Sandbox::new()?;
-        let mut laptop = with_stored_home(&sandbox, FORMAT_5, name)?;
-        let passphrase = sandbox.path().join("passphrase");
-        laptop.up_with(|it| it.args(["--manual", "--passphrase-file"]).arg(passphrase))?;
-        assert_shows_as(&sandbox, &laptop, FORMAT_5, name)?;
-        assert!(!laptop.home().join("format-5").exists());
+    for (stored, marker) in [(FORMAT_5, "format-5"), (FORMAT_8, "format-8")] {
+        for name in ["closed", "killed", "sealed"] {
+            let sandbox = Sandbox::new()?;
+            let mut laptop = with_stored_home(&sandbox, stored, name)?;
+            let passphrase = sandbox.path().join("passphrase");
+            laptop.up_with(|it| it.args(["--manual", "--passphrase-file"]).arg(passphrase))?;
+            assert_shows_as(&sandbox, &laptop, stored, name)?;
+            assert!(!laptop.home().join(marker).exists());
+        }
     }
+    Ok(())
+}
+
+#[test]
+fn a_phrase_of_format_8_opens_its_home() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let cy = with_stored_home(&sandbox, FORMAT_8, "sealed")?;
+    cy.run(&format!("recover --phrase-file {FORMAT_8}/phrase"))?;
+    assert_eq!(cy.run("cat d note")?, "Left at the hub.");
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_format_8_exported_brings_in_just_what_was_changed_there() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = with_stored_home(&sandbox, FORMAT_8, "closed")?;
+    copy_home(&Path::new(FORMAT_8).join("exported"), &sandbox.path().join("exported"))?;
+    let lease = ann.run("cat d lease")?;
+    ann.run("edit d draft --at 0 --insert 'A draft. '")?;
+    fs::write(sandbox.path().join("exported/draft.md"), "Not yet sent or signed.")?;
+    ann.run("import d exported")?;
+    assert_eq!(ann.run("cat d draft")?, "A draft. Not yet sent or signed.");
+    assert_eq!(ann.run("cat d lease")?, lease);
     Ok(())
 }
 
@@ -107,15 +133,15 @@ fn a_home_in_format_4_shows_what_it_did() -> Result<()> {
     let mut ann = with_stored_home(&sandbox, FORMAT_4, "closed")?;
     ann.up_with(|it| it.arg("--manual"))?;
     assert_shows_as(&sandbox, &ann, FORMAT_4, "closed")?;
-    assert!(ann.home().join("format-8").exists() && !ann.home().join("format-4").exists());
+    assert!(ann.home().join("format-9").exists() && !ann.home().join("format-4").exists());
     ann.run("bundle write d latest")?;
-    assert!(fs::read(sandbox.path().join("latest"))?.starts_with(b"tideline bundle 8\n"));
+    assert!(fs::read(sandbox.path().join("latest"))?.starts_with(b"tideline bundle 9\n"));
     Ok(())
 }
 
 #[test]
 fn a_bundle_shows_what_its_home_did() -> Result<()> {
-    for stored in [FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7] {
+    for stored in [FORMAT_4, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8] {
         let sandbox = Sandbox::new()?;
         let mut judge = Laptop::new(&sandbox, "Judge")?;
         judge.run(&format!("verify --file {stored}/bundle"))?;
@@ -171,7 +197,7 @@ fn a_parcel_that_a_hub_kept_in_format_6_is_collected() -> Result<()> {
 
 #[test]
 fn parcels_at_a_hub_and_work_that_was_never_sent_reach_colleagues() -> Result<()> {
-    [FORMAT_5, FORMAT_7].into_iter().try_for_each(reach_colleagues_from)
+    [FORMAT_5, FORMAT_7, FORMAT_8].into_iter().try_for_each(reach_colleagues_from)
 }
 
 fn reach_colleagues_from(stored: &str) -> Result<()> {

@@ -80,7 +80,7 @@ fn assert_upgraded(laptop: &Laptop) -> Result<()> {
     laptop.run("verify d")?;
     laptop.run("edit d story --at 0 --insert 'New. '")?;
     assert!(laptop.run("cat d story")?.starts_with("New. "));
-    assert!(laptop.home().join("format-8").exists() && !laptop.home().join("format-3").exists());
+    assert!(laptop.home().join("format-9").exists() && !laptop.home().join("format-3").exists());
     Ok(())
 }
 
@@ -152,7 +152,7 @@ fn a_hub_raises_the_format_of_its_home_so_that_the_earlier_program_refuses_it() 
     let sandbox = Sandbox::new()?;
     let home = with_old_home(&sandbox, "closed")?.home().to_owned();
     let _hub = HubProcess::start(&sandbox, "closed")?;
-    assert!(home.join("format-8").exists() && !home.join("format-3").exists());
+    assert!(home.join("format-9").exists() && !home.join("format-3").exists());
     Ok(())
 }
 

@@ -13,8 +13,8 @@ use tokio::runtime::Runtime;
 
 use crate::{founder, refusal};
 
-const RELEASED: &[&str] = &["tideline/8"];
-const NEXT: &[&str] = &["tideline/10", "tideline/newer-than/9", "tideline/older"];
+const RELEASED: &[&str] = &["tideline/9"];
+const NEXT: &[&str] = &["tideline/11", "tideline/newer-than/10", "tideline/older"];
 const BENS_SEED: [u8; 32] = [7; 32];
 
 /// Has Ben answer calls with these names, and returns his endpoint and its address.
@@ -79,7 +79,7 @@ fn so_is_a_listener_until_that_colleague_calls_with_its_own_protocol() -> Result
         runtime.block_on(async { anyhow::Ok(begun.await?.await?) })
     };
 
-    let refused = call(["tideline/10", "tideline/newer-than/10", "tideline/older"])?;
+    let refused = call(["tideline/11", "tideline/newer-than/11", "tideline/older"])?;
     assert_eq!(refused.alpn(), b"tideline/older");
     runtime.block_on(refused.closed());
     let others = other_programs(&ann)?;
@@ -89,8 +89,8 @@ fn so_is_a_listener_until_that_colleague_calls_with_its_own_protocol() -> Result
     );
 
     // A later program may go on speaking this protocol too.
-    let accepted = call(["tideline/10", "tideline/9", "tideline/older"])?;
-    assert_eq!(accepted.alpn(), b"tideline/9");
+    let accepted = call(["tideline/11", "tideline/10", "tideline/older"])?;
+    assert_eq!(accepted.alpn(), b"tideline/10");
     let began = Instant::now();
     while !other_programs(&ann)?.is_null() {
         ensure!(began.elapsed().as_secs() < 60, "Ben's program is still named");

@@ -119,6 +119,11 @@ impl Store {
         let is_new = path.is_some_and(|it| matches!(it.try_exists(), Ok(false)));
         let database = match connect(path) {
             Err(error) if is_damage(&error) || is_new && is_full(&error) => begin_afresh(path)?,
+            // The file of an earlier release lacks some tables, and the ballast has room for them.
+            Err(error) if is_full(&error) => {
+                path.map(Ballast::beside).inspect(|it| _ = it.release(limits::BALLAST_BYTES));
+                connect(path)?
+            }
             connected => connected?,
         };
         path.map(Ballast::beside).inspect(|it| it.fill_leaving(limits::DISK_LAST_RESERVE_BYTES));

@@ -116,7 +116,8 @@ impl Link {
         let socket = || Socket::new(Domain::for_address(self.group()), Type::DGRAM, None);
         let (listener, sender) = (socket()?, socket()?);
         listener.set_reuse_address(true)?;
-        #[cfg(unix)]
+        // Linux shares the port without this, and with it can give one link's call to another's listener.
+        #[cfg(all(unix, not(target_os = "linux")))]
         listener.set_reuse_port(true)?;
         match self {
             Self::V4 { address } => {

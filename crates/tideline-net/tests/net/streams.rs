@@ -9,7 +9,7 @@ use tokio::{net::UdpSocket, time::timeout};
 
 use crate::{carries_a_frame, connect, loopback};
 
-const PROTOCOL: &[u8] = b"tideline/9";
+const PROTOCOL: &[u8] = b"tideline/10";
 const MIB: usize = 1 << 20;
 const MOMENT: Duration = Duration::from_millis(500);
 

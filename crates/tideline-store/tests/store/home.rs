@@ -166,6 +166,6 @@ fn only_dossiers_that_were_written_to_are_listed() {
 fn a_home_of_a_later_version_is_refused() {
     let root = tempdir().unwrap();
     Home::open(root.path()).unwrap();
-    fs::rename(root.path().join("format-8"), root.path().join("format-9")).unwrap();
-    assert!(matches!(Home::open(root.path()), Err(Error::NewerFormat { version: 9, .. })));
+    fs::rename(root.path().join("format-9"), root.path().join("format-10")).unwrap();
+    assert!(matches!(Home::open(root.path()), Err(Error::NewerFormat { version: 10, .. })));
 }

@@ -105,9 +105,9 @@ fn a_newer_format_is_refused_and_left_untouched() {
     let path = log_path(root.path());
     let mut bytes = fs::read(&path).unwrap();
     // The last bytes of SQLite's user_version and application_id.
-    (bytes[63], bytes[71]) = (9, 9);
+    (bytes[63], bytes[71]) = (10, 10);
     fs::write(&path, &bytes).unwrap();
-    assert!(matches!(lock(root.path()).log(&DOSSIER), Err(Error::NewerFormat { version: 9, .. })));
+    assert!(matches!(lock(root.path()).log(&DOSSIER), Err(Error::NewerFormat { version: 10, .. })));
     assert!(fs::read(&path).unwrap() == bytes);
 }
 

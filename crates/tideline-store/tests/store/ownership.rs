@@ -97,7 +97,7 @@ fn a_folder_of_logs_that_was_rescued_alone_makes_a_home_again() {
 fn a_home_with_no_dossier_opens_though_it_has_lost_the_name_of_its_format() {
     let root = tempdir().unwrap();
     let seed = lock(root.path()).seed().unwrap();
-    fs::remove_file(root.path().join("format-8")).unwrap();
+    fs::remove_file(root.path().join("format-9")).unwrap();
     assert_eq!(lock(root.path()).seed().unwrap(), seed);
 }
 

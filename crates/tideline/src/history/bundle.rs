@@ -14,9 +14,9 @@ use crate::{Kind, Problem, service::Desk};
 
 /// A bundle's first line is this, and then its version.
 const MAGIC: &[u8] = b"tideline bundle ";
-const VERSION: &[u8] = b"8\n";
+const VERSION: &[u8] = b"9\n";
 /// These are laid out alike. The earlier ones lack some kinds of operation.
-const VERSIONS_WITH_EXHIBITS: [&[u8]; 5] = [VERSION, b"7\n", b"6\n", b"5\n", b"4\n"];
+const VERSIONS_WITH_EXHIBITS: [&[u8]; 6] = [VERSION, b"8\n", b"7\n", b"6\n", b"5\n", b"4\n"];
 /// This version has no exhibits, and so does not say where its history ends.
 const VERSION_WITHOUT_EXHIBITS: &[u8] = b"3\n";
 /// How many bytes come before the packs: the first line, the id, the extent and the length.

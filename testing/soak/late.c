@@ -1,5 +1,5 @@
 // Makes the threads of `tideline` wake late, as on a crowded machine, by up to LATE_MS. Each thread draws its own rate.
-// For Linux on x86-64: see racy-tests.md.
+// It is for Linux on x86-64.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
