@@ -6,6 +6,8 @@
 
 **Cause.** `revoke_wherever_admin` (`crates/tideline/src/people/steward.rs`) picks its dossiers by the steward's `case_of`, which needs `Summary::is_sound`. That is false while a restored copy listens. Only a running peer tries again, and only once it has begun to send.
 
-**Open.**
+**Fix.** `device lost` signs wherever `revoke` would. Only what a peer does unasked waits for a restored copy to hear its colleagues.
+
+**Cost.** As with `revoke` on a restored copy, work of the lost computer that this copy lacks is excluded.
 
 **Test.** The story `access/restored_laptop_does_not_remove_a_lost_device` is expected to fail.

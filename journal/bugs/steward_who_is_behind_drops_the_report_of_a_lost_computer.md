@@ -6,6 +6,8 @@
 
 **Cause.** `take_strikes` (`tideline/src/people/strikes.rs`) keeps a key's own strike only if some dossier here names that key, and answers `will_act` all the same. `lose_device` and `keep_telling_of_losses` count any answer as told, the second for the rest of the run.
 
-**Open.** It is not fixed.
+**Fix.** A peer keeps a colleague's report of a key that it has yet to hear of, and acts on it when the key's grant comes.
+
+**Cost.** Each known colleague can make a peer keep eight signatures. A ninth unknown key from one colleague is still dropped.
 
 **Test.** The story `access/steward_who_is_behind_drops_the_report_of_a_lost_computer` is expected to fail.

@@ -4,10 +4,6 @@ Her first computer is told, and only shows an alert. The thief goes on receiving
 Promises: the guide, `device lost` "on another of their computers": "The key is removed at once wherever the owner is an admin".
 RULE.md: the steward's removal is also "done for a device that she has herself reported lost".
 Right result: her first computer removes the key, as it does if she reports the loss there.
-Cause: tideline `keys_to_revoke` heeds `Strikes::own`, which has only the keys that were reported at this very computer.
-
-Fails with: the stolen computer is still in its owner's dossier
-Known issue: A loss that is reported from a second computer
 """
 from collections.abc import Iterator
 

@@ -4,9 +4,6 @@ He has heard of no removal, and sends the passage to the thief.
 
 Right: "the key is removed at once wherever the owner is an admin", and after a restore "you can write and remove people at once".
 With CONTROL=1 her first laptop is the original.
-
-Fails with: the stolen key is still a member
-Known issue: A lost computer after a restore
 """
 
 from collections.abc import Iterator

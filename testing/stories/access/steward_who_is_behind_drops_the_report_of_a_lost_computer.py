@@ -5,10 +5,6 @@ those who "could not be told". He then hears of the key, has no alert, removes n
 Promises: the guide, a lost key is removed "by stewards wherever there is one. Other admins get an alert".
 PROMISES.md 43: "A steward who is online removes every struck key".
 Right result: Ben removes the key once he knows it, as he does if he had heard of the card first.
-Cause: tideline `take_strikes` keeps a key's own strike only if that key `is_known`, and answers `will_act` all the same. The teller counts any answer as told.
-
-Fails with: the steward who was told leaves the stolen key in
-Known issue: A report that a steward drops
 """
 from collections.abc import Iterator
 

@@ -5,10 +5,6 @@ and says nothing. Before that `sync`, she or Ben could have fetched it. A home t
 Promises: LOCKERS.md, uploads are withdrawn if they "are deleted or destroyed". CLI.md: "Only `--destroy-for-ever` takes the last copy".
 The guide: files "wait for 30 days", and "Restoring an old copy of a home is safe".
 Right result: the file stays at the hub, and Ben and Ann can both fetch it.
-Cause: tideline-node `File::is_to_be_withdrawn` takes any upload for destroyed if its file is not on this disk and `Saved::left` lacks it.
-
-Fails with: the only copy of the deed is gone from the hub
-Known issue: A new laptop deletes your exhibits at the hub
 """
 from collections.abc import Iterator
 

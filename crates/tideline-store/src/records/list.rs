@@ -137,7 +137,7 @@ pub const WITNESS: Record = Record::durable("witness-");
 pub const BACKED_UP: Record = Record::durable("backed-up");
 
 /// By hub: the exhibits that have been left there, and those that colleagues want.
-/// If lost: the hub is asked what it has. Files that have expired are left again, and those that were freed withdrawn.
+/// If lost: the hub is asked what it has. Files that have expired are left again, and one that was just destroyed waits to expire.
 pub const AT_HUB: Record = Record::durable("at-hub-");
 
 /// By exhibit: the key and first name of a file that was attached here, and of any that came with it.

@@ -1,5 +1,5 @@
 //! The steward: an admin's own peer, which revokes struck keys unasked once she has opted in. It does the same
-//! for a device that she has herself reported lost.
+//! for a device that she has herself reported lost, from any of her computers.
 //!
 //! Revocations of one key intersect, so a stale one would exclude work that another had kept. Hence it first
 //! hears a colleague or a hub, and gives its seniors time. It keeps no record of what it has done, so an old
@@ -21,6 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use super::strikes::Strike;
 use crate::{Problem, Service};
 
 /// How many dossiers are synced or signed in at once.
@@ -55,11 +56,14 @@ impl Service {
     /// The struck keys that this peer is to revoke.
     fn keys_to_revoke(&self) -> BTreeSet<Key> {
         let mut struck = self.struck_keys();
-        let own = &self.affairs.strikes.get().own;
+        let (strikes, card) = (self.affairs.strikes.get(), self.own_card());
+        let devices =
+            card.iter().flat_map(|it| strikes.on(it.keys())).filter(|it| it.is_by_itself());
+        let own =
+            BTreeSet::from_iter(devices.map(Strike::key).chain(strikes.own.iter().map(|it| it.0)));
         let is_struck_herself = struck.contains(&self.peer.key());
         let is_steward = self.affairs.cooperative.get().is_steward;
-        struck
-            .retain(|key| !is_struck_herself && (is_steward || own.iter().any(|it| it.0 == *key)));
+        struck.retain(|key| !is_struck_herself && (is_steward || own.contains(key)));
         struck
     }
 
@@ -204,7 +208,7 @@ impl Service {
 
     /// Revokes a key at the user's word, wherever she is an admin. Whoever is at hand is asked for its work first.
     pub(super) async fn revoke_wherever_admin(&self, key: Key) {
-        let (struck, turns) = (BTreeSet::from([key]), Semaphore::new(AT_ONCE));
+        let turns = Semaphore::new(AT_ONCE);
         let revoke = async |id: OpId| {
             let _turn = turns.acquire().await;
             if let Ok(company) = self.company_of(id).await {
@@ -214,7 +218,10 @@ impl Service {
             _ = self.revoke_struck(&id.to_string(), vec![key]).await;
         };
         let summaries = self.peer.glance().await.0;
-        let due = summaries.iter().filter(|it| Self::case_of(it, &struck).is_some());
+        // As with any removal that she asks for, a restored copy need not have heard anyone.
+        let due = summaries
+            .iter()
+            .filter(|it| it.role == Some(Role::Admin) && it.footholds().contains(&key));
         join_all(Vec::from_iter(due.map(|it| it.id)).into_iter().map(revoke)).await;
     }
 }

@@ -14,6 +14,8 @@ use crate::{Problem, Service, kept::Text};
 pub(super) const CLERKS_NEEDED: usize = 2;
 /// How many of one clerk's signatures are kept: one for each key of a cooperative of 40,000.
 const SIGNATURES_A_CLERK: usize = 120_000;
+/// How many keys that no dossier here names yet each colleague may report: those of two cards.
+const EARLY_REPORTS: usize = 8;
 /// How many signatures one message has.
 pub(super) const STRIKES_AT_ONCE: usize = 1000;
 
@@ -67,6 +69,8 @@ pub(crate) struct Strikes {
     signatures: Vec<Strike>,
     /// The keys that the user has reported lost from this computer.
     pub(super) own: BTreeSet<Text<Key>>,
+    /// By colleague: the keys that they reported lost before anything here named them.
+    early: BTreeMap<Text<Key>, BTreeSet<Text<Key>>>,
     /// How far each office's list has been read.
     pub(super) read: BTreeMap<Text<Key>, Cursor>,
 }
@@ -195,7 +199,21 @@ impl Service {
                 || office.employs(key)
                 || enrolled.contains(&key)
         };
-        self.keep_strikes(strikes, is_known).await.ok()?;
+        // The grant of a lost key may still be on its way here, and whoever reports it may not call again.
+        let held = self.affairs.strikes.get();
+        let before = held.early.get(&Text(from)).cloned().unwrap_or_default();
+        let mut early = before.clone();
+        for strike in strikes.iter().take(STRIKES_AT_ONCE).filter(|it| it.is_by_itself()) {
+            if early.len() < EARLY_REPORTS && is_known(from) && !is_known(strike.key()) {
+                early.insert(strike.key);
+            }
+        }
+        if early != before {
+            let early = early.clone();
+            let note = move |all: &mut Strikes| _ = all.early.insert(Text(from), early);
+            self.affairs.strikes.revise(note).await.ok()?;
+        }
+        self.keep_strikes(strikes, |key| is_known(key) || early.contains(&Text(key))).await.ok()?;
         let (held, is_clerk) = (self.affairs.strikes.get(), office.clerks.contains(&Text(from)));
         (is_clerk || asked.is_empty()).then_some(Told {
             will_act: self.affairs.cooperative.get().is_steward || office.is_open(),

@@ -1,7 +1,7 @@
 //! What this laptop has left at each hub, and whether that can still be believed.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
     time::Instant,
 };
@@ -55,6 +55,9 @@ pub(super) struct Saved {
     /// Those that a colleague has asked for.
     #[n(1)]
     pub wanted: Dated,
+    /// Those that the user has destroyed, until they have been withdrawn.
+    #[n(2)]
+    pub destroyed: BTreeSet<[u8; 16]>,
 }
 
 /// Whether a file that was left at this time should still be there, and will be for as long as a visit is believed.
@@ -127,7 +130,10 @@ impl Peer {
             for sharer in peer.predecessors(dossier).into_iter().chain([dossier]) {
                 let (tag, hubs) = (Tag::of(sharer, exhibit), peer.visited_hubs(sharer));
                 for hub in hubs.iter().filter_map(Hub::key) {
-                    peer.revise_saved(sharer, Key(hub), |it| _ = it.left.remove(&tag.0))?;
+                    peer.revise_saved(sharer, Key(hub), |it| {
+                        it.left.remove(&tag.0);
+                        it.destroyed.insert(tag.0);
+                    })?;
                 }
                 if !hubs.is_empty() {
                     peer.add_call_errand(sharer)?;

@@ -59,10 +59,10 @@ impl File {
         self.is_here && is_meant && !saved.left.contains_key(&self.tag.0)
     }
 
-    /// One that has been freed stays, and one that has been destroyed goes.
+    /// Only the user's own act takes one away. The hub's copy of one that is merely not here may be the last.
     fn is_to_be_withdrawn(&self, saved: &Saved) -> bool {
-        let is_gone = !self.is_here && !saved.left.contains_key(&self.tag.0);
-        is_gone || self.is_deleted && !saved.wanted.contains_key(&self.tag.0)
+        saved.destroyed.contains(&self.tag.0)
+            || self.is_deleted && !saved.wanted.contains_key(&self.tag.0)
     }
 }
 
@@ -372,7 +372,9 @@ impl<'a> Call<'a> {
         }
         unproved.iter().for_each(|it| _ = whole.remove(&it.1.tag));
         let files = self.files.clone();
+        let withdrawn = saved.destroyed;
         self.revise(move |saved| {
+            saved.destroyed.retain(|it| !withdrawn.contains(it) || !files.contains_key(&Tag(*it)));
             let has_run_its_course =
                 |tag, at_s| !is_fresh(at_s) && files.get(&tag).is_some_and(|it| it.is_own);
             saved.left.retain(|&tag, &mut at_s| {
