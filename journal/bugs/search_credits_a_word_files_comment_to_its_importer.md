@@ -1,0 +1,11 @@
+# Search credits a Word file's comment to its importer (open)
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** Ann imports Cy's comment "We waive the arrears." Search lists it as "comment by Ann".
+
+**Cause.** `make` in `search/texts.rs` notes a remark's signer, and not its claimed author.
+
+**Open.**
+
+**Test.** The story `wrong/search_credits_a_word_files_comment_to_its_importer` is expected to fail.
