@@ -1,0 +1,11 @@
+# A reworded comment comes back from Word (open)
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** Ann exports her comment "We accept 400.", and then rewords it to "We do not accept 400." The file returns unchanged, and the old wording comes in as a second thread, in the name of "Ann".
+
+**Cause.** `Markup::plan` in `editor/markup.rs` compares a file's remarks with their present wordings, and not with those of the version that was exported. Replies to the old wording would go to the new thread.
+
+**Open.**
+
+**Test.** The story `wrong/reworded_comment_comes_back_from_word` is expected to fail.
