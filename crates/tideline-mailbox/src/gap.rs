@@ -240,8 +240,9 @@ impl Gap {
         encode_serials(&self.read_elsewhere, out);
     }
 
-    pub fn decode_loss(&mut self, from: &mut Reader) -> Result<(), Malformed> {
-        (self.loss, self.read_elsewhere) = (from.option(Loss::decode)?, decode_serials(from)?);
+    pub fn decode_loss(&mut self, is_latest: bool, from: &mut Reader) -> Result<(), Malformed> {
+        self.loss = from.option(|from| Loss::decode(is_latest, from))?;
+        self.read_elsewhere = decode_serials(from)?;
         Ok(())
     }
 }

@@ -89,7 +89,8 @@ impl Loss {
         out.put_byte(self.has_listened.into());
     }
 
-    pub fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+    /// Unless the record `is_latest`, it does not say whether the copy has listened.
+    pub fn decode(is_latest: bool, from: &mut Reader) -> Result<Self, Malformed> {
         let slip = |from: &mut Reader| {
             let poster = Key::decode(from)?;
             Ok::<_, Malformed>((poster, Slip::decode(from.bytes(limits::LABEL_BYTES, WHAT)?)?))
@@ -99,7 +100,7 @@ impl Loss {
             is_unnamed: from.flag()?,
             slips: from.list(usize::MAX, WHAT, slip)?.into_iter().collect(),
             answered: from.list(usize::MAX, WHAT, Key::decode)?.into_iter().collect(),
-            has_listened: from.flag()?,
+            has_listened: is_latest && from.flag()?,
         })
     }
 }

@@ -83,6 +83,15 @@ fn a_phrase_of_format_8_opens_its_home() -> Result<()> {
 }
 
 #[test]
+fn a_home_of_format_8_that_has_missed_a_parcel_still_makes_no_whole_backup() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ben = with_stored_home(&sandbox, FORMAT_8, "short")?;
+    ben.run("bundle write d backup")?;
+    assert!(crate::refusal(&ben, "verify --file backup")?.contains("awaits work"));
+    Ok(())
+}
+
+#[test]
 fn a_folder_that_format_8_exported_brings_in_just_what_was_changed_there() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = with_stored_home(&sandbox, FORMAT_8, "closed")?;

@@ -36,9 +36,7 @@ const WHAT: &str = "a mailbox's record";
 /// The reasons for holding back a post, in the order of their numbers in a record.
 const HELD_BACK: [Shortfall; 3] = [Shortfall::Rationed, Shortfall::Paused, Shortfall::Wiped];
 const RECORD_VERSION: &[u8; 8] = b"mailbox7";
-/// A record of this version, or an earlier one, counts no unseatings.
-const UNCOUNTED_RECORD_VERSION: &[u8; 8] = b"mailbox6";
-/// A record of this version, or the one before, names its cuts in full.
+/// A record of this version, or the one before, names its cuts in full, and counts no unseatings.
 const FULL_RECORD_VERSION: &[u8; 8] = b"mailbox5";
 /// A record of this version has, in place of the gap, a judgement by the clock and a flag at its end.
 const CLOCKED_RECORD_VERSION: &[u8; 8] = b"mailbox4";
@@ -97,7 +95,7 @@ impl Mailbox {
     }
 
     pub(super) fn decode<D: Disk>(saved: &[u8], replica: &Replica<D>) -> Result<Self, Malformed> {
-        let from = &mut Reader::new(saved);
+        let (from, is_latest) = (&mut Reader::new(saved), saved.starts_with(RECORD_VERSION));
         let Bookmark { cursor, alarm, asked, settled, unseatings_left, .. } = Bookmark::read(from)?;
         let mut mailbox = Self {
             cursor,
@@ -106,11 +104,7 @@ impl Mailbox {
             settled,
             asked,
             strangers: Strangers::decode(from)?,
-            coverage: Coverage::decode(
-                replica.dossier().graph(),
-                [RECORD_VERSION, UNCOUNTED_RECORD_VERSION].iter().any(|&it| saved.starts_with(it)),
-                from,
-            )?,
+            coverage: Coverage::decode(replica.dossier().graph(), is_latest, from)?,
             repair: Repair::decode(from)?,
             losses: Backoff::decode(from)?,
             held_back: from
@@ -144,7 +138,7 @@ impl Mailbox {
             mailbox.unvouched_through = if from.rest().is_empty() { 0 } else { from.number()? };
             mailbox.long_work = LongWork::decode(from)?;
             if !from.rest().is_empty() {
-                mailbox.decode_since_format_8(replica, from)?;
+                mailbox.decode_since_format_8(replica, is_latest, from)?;
             }
         }
         Ok(mailbox)
@@ -153,9 +147,10 @@ impl Mailbox {
     fn decode_since_format_8<D: Disk>(
         &mut self,
         replica: &Replica<D>,
+        is_latest: bool,
         from: &mut Reader,
     ) -> Result<(), Malformed> {
-        self.gap.decode_loss(from)?;
+        self.gap.decode_loss(is_latest, from)?;
         self.coverage.decode_additions(from)?;
         self.own_revocations = from.option(Reader::number)?;
         self.left_ends = from.list(usize::MAX, WHAT, Name::decode)?;
@@ -213,7 +208,7 @@ impl Bookmark {
 
     fn read(from: &mut Reader) -> Result<Self, Malformed> {
         let version = &from.array()?;
-        let earlier = [UNCOUNTED_RECORD_VERSION, FULL_RECORD_VERSION, CLOCKED_RECORD_VERSION];
+        let earlier = [FULL_RECORD_VERSION, CLOCKED_RECORD_VERSION];
         if version != RECORD_VERSION && !earlier.contains(&version) {
             return Err(Malformed::Unknown(WHAT));
         }
