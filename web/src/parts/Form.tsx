@@ -21,7 +21,7 @@ export function Form({ action, submit, cancel, leave, isGrave, isDisabled, child
   function onSubmit(event: SubmitEvent) {
     event.preventDefault();
     const form = event.target as HTMLFormElement;
-    run(() => submit(Object.fromEntries(new FormData(form)) as Fields));
+    run(() => whileReadOnly(form, () => submit(Object.fromEntries(new FormData(form)) as Fields)));
   }
   return (
     <form onSubmit={onSubmit} aria-busy={isBusy}>
@@ -39,6 +39,17 @@ export function Form({ action, submit, cancel, leave, isGrave, isDisabled, child
       </div>
     </form>
   );
+}
+
+/** Words that were added to a form on its way would go with it when it closes. */
+async function whileReadOnly(form: HTMLFormElement, work: () => Promise<unknown>) {
+  const boxes = [...form.querySelectorAll<HTMLInputElement>(":is(input, textarea):read-write")];
+  for (const box of boxes) box.readOnly = true;
+  try {
+    await work();
+  } finally {
+    for (const box of boxes) box.readOnly = false;
+  }
 }
 
 export function Field({

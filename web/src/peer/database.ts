@@ -8,13 +8,14 @@ export class Database {
     private readonly store: string,
   ) {}
 
-  /** Runs one transaction, and gives what `act` returned once its changes are on the disk. */
+  /** Runs one transaction, and gives what `act` returned once its reads are answered or its changes are on the disk. */
   async use<T>(mode: IDBTransactionMode, act: (store: IDBObjectStore) => T): Promise<T> {
     const connection = await (this.connection ??= this.connect());
     const transaction = connection.transaction(this.store, mode, { durability: "strict" });
     const result = act(transaction.objectStore(this.store));
-    // Otherwise it would wait for another turn of this page, which may be closing.
-    transaction.commit();
+    // A write must not wait for another turn of this page, which may be closing. A read must, or Chromium
+    // would end it before it has fetched a long value.
+    if (mode === "readwrite") transaction.commit();
     return new Promise((resolve, reject) => {
       transaction.oncomplete = () => resolve(result);
       transaction.onabort = () => reject(transaction.error);

@@ -6,7 +6,7 @@ import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Suggest } from "../peer/types";
 import { isOnDisk, keep, keptAs, keptUnder, loading, reread } from "../text/kept";
-import { strand } from "../text/stranded";
+import { strand, suggestedPassage } from "../text/stranded";
 import { isIdle, type Proposal, toRequest } from "./proposal";
 
 /** Each wording is signed whole, so one is saved when the typing pauses, and now and then if it does not. */
@@ -51,7 +51,7 @@ export class Drafts {
     const held = new Promise<void>((unlock) => (this.unlock = unlock));
     void navigator.locks.request(this.name, () => held);
     addEventListener("beforeunload", this.warnOfLoss);
-    void this.rescue();
+    void rescueSuggestions(dossier, document);
   }
 
   /** Notes that a draft is new, or has changed. */
@@ -70,7 +70,7 @@ export class Drafts {
     for (const it of this.all) if (!it.changes && ops.has(it.saved!.op)) this.all.delete(it);
   }
 
-  /** What cannot be saved now stays in the browser, until the document is next opened. */
+  /** What cannot be saved now stays in the browser, and is tried again from there. */
   close() {
     this.isClosed = true;
     this.saveIn(0);
@@ -148,39 +148,38 @@ export class Drafts {
     if (!this.isClosed) this.redraw();
   }
 
-  /** Saves what closed windows have left, and shows as unsaved whatever has lost its place. */
-  private async rescue() {
-    await loading;
-    const saveLeft = async (name: string) => {
-      await reread(name);
-      const requests: Suggest[] = JSON.parse(keptAs(name) ?? "[]");
-      for (const request of [...requests]) {
-        await this.saveKept(request);
-        requests.shift();
-        await keep(name, requests.length ? JSON.stringify(requests) : undefined);
-      }
-    };
-    // A window that still has one holds its lock until it has saved it or gone.
-    for (const [name] of keptUnder(`suggested/${this.document}/`))
-      if (name !== this.name)
-        navigator.locks.request(name, () => saveLeft(name)).catch(console.warn);
-  }
-
-  private async saveKept(request: Suggest): Promise<void> {
-    try {
-      await this.dossier.post("suggestions", request);
-    } catch (problem) {
-      const { kind } = problem as Problem;
-      if (["stopped", "unauthenticated", "sealed"].includes(kind)) throw problem;
-      if (kind === "not_found" && request.rewords)
-        return this.saveKept({ ...request, rewords: undefined });
-      const { before, was, after } = request.context!;
-      const change = { from: before.length, to: (before + was).length, insert: request.insert! };
-      strand(this.document, [{ was: before + was + after, changes: [change] }]);
-    }
-  }
-
   private readonly warnOfLoss = (event: BeforeUnloadEvent) => {
     if (this.unsaved.peek() && !isOnDisk(this.name)) event.preventDefault();
   };
+}
+
+/** Saves what closed editors have left of a document's suggestions, and shows as unsaved whatever has lost its place. */
+export async function rescueSuggestions(dossier: Dossier, document: string) {
+  await loading;
+  const saveLeft = async (name: string) => {
+    await reread(name);
+    const requests: Suggest[] = JSON.parse(keptAs(name) ?? "[]");
+    for (const request of [...requests]) {
+      await saveKept(dossier, document, request);
+      requests.shift();
+      await keep(name, requests.length ? JSON.stringify(requests) : undefined);
+    }
+  };
+  // An editor that still has one holds its lock until it has saved it or gone.
+  for (const [name] of keptUnder(`suggested/${document}/`))
+    navigator.locks
+      .request(name, { ifAvailable: true }, (lock) => lock && saveLeft(name))
+      .catch(console.warn);
+}
+
+async function saveKept(dossier: Dossier, document: string, request: Suggest): Promise<void> {
+  try {
+    await dossier.post("suggestions", request);
+  } catch (problem) {
+    const { kind } = problem as Problem;
+    if (["stopped", "unauthenticated", "sealed", "disk_full"].includes(kind)) throw problem;
+    if (kind === "not_found" && request.rewords)
+      return saveKept(dossier, document, { ...request, rewords: undefined });
+    strand(document, [suggestedPassage(request)]);
+  }
 }

@@ -4,7 +4,7 @@ import { Field, Form } from "../parts/Form";
 import { useAnswer } from "../parts/hooks";
 import { enter, enterByAddress, get, Problem } from "../peer/client";
 import { route } from "../route";
-import { rescueElsewhere } from "../text/rescue";
+import { rescueElsewhere, watchKept } from "../text/rescue";
 import { Home } from "./Home";
 import { Unlock } from "./Sealing";
 import { SearchEverywhere } from "./Search";
@@ -24,6 +24,7 @@ export function App() {
   );
   const isIn = typeof me === "object";
   useEffect(() => (isIn ? rescueElsewhere(dossier) : undefined), [isIn, dossier]);
+  useEffect(() => (isIn ? watchKept() : undefined), [isIn]);
   useEffect(() => (isIn ? listenForSwitcher() : undefined), [isIn]);
   if (failure) {
     return (

@@ -6,7 +6,14 @@ import { Signature } from "../parts/Name";
 import type { Thread } from "../peer/types";
 import { forBox } from "../text/unseen";
 import { route } from "../route";
-import { draftOf, keepDraft } from "../text/drafts";
+import {
+  beginDraft,
+  claimsFocus,
+  draftOf,
+  isWrittenIn,
+  keepDraft,
+  rewordingOf,
+} from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
 import { MentionChoices, WithMentions } from "./Mentions";
@@ -17,8 +24,8 @@ export function Comments({ dossier, editor, document }: AtDesk & { document: str
   const threads = dossier.threads.value
     .filter((thread) => thread.document === document)
     .sort((one, other) => one.at - other.at);
-  // A thread that a colleague resolves stays in view while a reply to it is being written.
-  const isPutAway = ({ id, resolved }: Thread) => resolved && draftOf(id) === undefined;
+  // A thread that a colleague resolves stays in view while something is being written in it.
+  const isPutAway = (thread: Thread) => thread.resolved && !isWrittenIn(thread);
   const cards = (putAway: boolean) =>
     threads
       .filter((thread) => isPutAway(thread) === putAway)
@@ -69,6 +76,30 @@ export function NewComment({ dossier, editor }: AtDesk) {
   );
 }
 
+/** A comment that has outlived its box, as it does a reload, and has no words to go on. */
+export function UnsentComment({ editor }: AtDesk) {
+  const text = draftOf(editor.document);
+  if (!text || editor.subject.value) return null;
+  return (
+    <section class="banner stacked unsent" aria-label="A comment that is not sent">
+      <p>
+        <strong>This comment is not sent.</strong> To finish it, select the words that it is about.
+      </p>
+      <div>
+        <blockquote class="excerpt" dir="auto">
+          {text}
+        </blockquote>
+        <button class="quiet" onClick={() => editor.beginComment()}>
+          Put it on the selection
+        </button>
+        <button class="quiet" onClick={() => keepDraft(editor.document, undefined)}>
+          Discard
+        </button>
+      </div>
+    </section>
+  );
+}
+
 /** Whether the address leads to one of a thread's remarks. */
 function isSought({ remarks }: Thread): boolean {
   return remarks.some(({ id }) => id === route.value.remark);
@@ -108,7 +139,7 @@ export function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
       ) : (
         dossier.canEdit.value && (
           <div class="buttons start">
-            <button class="quiet" onClick={() => keepDraft(thread.id, "")}>
+            <button class="quiet" onClick={() => beginDraft(thread.id, "")}>
               Reply
             </button>
             <button class="quiet" onClick={() => run(toggle)}>
@@ -123,8 +154,7 @@ export function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
 
 function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] }) {
   const { id, author, text, is_reworded, claimed_at_s, may_be_earlier } = remark;
-  // The first remark of a thread has the thread's id, by which the draft of a reply goes.
-  const draft = `${id} reworded`;
+  const draft = rewordingOf(id);
   const reword = ({ text }: Fields) => dossier.post("comments", { reword: { remark: id, text } });
   const isOpen = draftOf(draft) !== undefined;
   return (
@@ -136,7 +166,7 @@ function Said({ dossier, remark }: Within & { remark: Thread["remarks"][number] 
         {is_reworded && " · edited"}
       </small>
       {author.key === dossier.me && !remark.claimed_author && dossier.canEdit.value && !isOpen && (
-        <button class="quiet" onClick={() => keepDraft(draft, forBox(text))}>
+        <button class="quiet" onClick={() => beginDraft(draft, forBox(text))}>
           Edit
         </button>
       )}
@@ -161,14 +191,20 @@ interface RemarkProps extends Within {
 
 function Remark({ dossier, label, draft, say, cancelled }: RemarkProps) {
   const box = useRef<HTMLTextAreaElement>(null);
-  useLayoutEffect(() => box.current?.focus(), []);
+  useLayoutEffect(() => void (claimsFocus(draft) && box.current?.focus()), []);
   const discard = () => keepDraft(draft, undefined);
   function cancel() {
     discard();
     cancelled?.();
   }
+  // The box may have been closed and opened again meanwhile, and have other words.
+  async function submit(fields: Fields) {
+    const sent = draftOf(draft);
+    await say(fields);
+    if (draftOf(draft) === sent) discard();
+  }
   return (
-    <Form action={label} submit={(fields) => say(fields).then(discard)} cancel={cancel}>
+    <Form action={label} submit={submit} cancel={cancel}>
       <textarea
         ref={box}
         name="text"

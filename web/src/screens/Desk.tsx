@@ -11,7 +11,7 @@ import { claimAfterRescue } from "../text/rescue";
 import { strandedIn } from "../text/stranded";
 import { count, tint } from "../words";
 import { Collisions, useCollisions } from "./Collisions";
-import { Comments } from "./Comments";
+import { Comments, UnsentComment } from "./Comments";
 import { FileMenu, tellOfOmissions } from "./FileMenu";
 import { Gone } from "./Filing";
 import { FormatBar } from "./FormatBar";
@@ -43,14 +43,21 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
   const hasNotes = open.length > 0 || suggested > 0 || isCommenting;
   const showsMargin = hasNotes && (panel ? panel === "margin" : !collisions.total);
 
+  // An editor that cannot reach a document which the peer lacks lets go of its typing, so that it can be discarded.
+  const isMissing = !!isGone && !document && !dossier.isCutShort.value;
+  const [isShut, setShut] = useState(false);
+  const isCutOff = editor?.writer.obstacle.value === "unreachable";
+  useEffect(() => setShut((wasShut) => isMissing && (wasShut || isCutOff)), [isMissing, isCutOff]);
+
   useLayoutEffect(() => {
+    if (isShut) return setEditor(null);
     const parent = sheet.current!;
     const opening = claimAfterRescue(dossier, id).then(
       (outbox) => new Editor(dossier, id, outbox, parent),
     );
     opening.then(setEditor);
     return () => void opening.then((editor) => editor.close());
-  }, []);
+  }, [isShut]);
   function printable() {
     const { paragraphs, pictures } = editor!;
     // The browser's own command to print does not go by way of the menu.
@@ -116,7 +123,8 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
       </header>
       {isOpen && dossier.canEdit.value && <FormatBar dossier={dossier} editor={editor} />}
       {isGone && <Gone dossier={dossier} document={id} />}
-      <Stranded document={id} />
+      <Stranded document={id} isMissing={isShut} />
+      {isOpen && <UnsentComment dossier={dossier} editor={editor} />}
       {editor && showsAuthors && <Legend dossier={dossier} editor={editor} />}
       {editor && !isOpen && editor.writer.obstacle.value && !isGone && (
         <div class="page">
@@ -127,7 +135,7 @@ export function Desk({ dossier, document: id }: Within & { document: string }) {
           </p>
         </div>
       )}
-      {!editor && Outbox.countIn(id) > 0 && (
+      {!editor && !isShut && Outbox.countIn(id) > 0 && (
         <div class="page">
           <h2>Saving what you typed earlier…</h2>
           <p>The document opens as soon as Tideline has taken it all.</p>

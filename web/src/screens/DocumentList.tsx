@@ -6,7 +6,7 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import type { Dossier } from "../peer/dossier";
 import type { Document } from "../peer/types";
 import { route } from "../route";
-import { Outbox } from "../text/outbox";
+import { isLeftIn } from "../text/leftovers";
 
 /** A slash between two digits is part of a date or a reference. */
 const SEPARATOR = /(?<=[^\d/])\/(?=[^/])|(?<=\d)\/(?=[^\d/])/;
@@ -51,7 +51,7 @@ function Level(props: Props) {
           look-alike
         </small>
       )}
-      {ids.some((id) => id !== current && Outbox.isLeftIn(id)) && (
+      {ids.some((id) => id !== current && isLeftIn(id)) && (
         <small class="badge warning" title="Kept in this browser until Tideline can save it">
           unsaved
         </small>

@@ -63,7 +63,11 @@ export function Gone({ dossier, document }: { dossier: Dossier; document: string
   const isDeleted = !!dossier.document(document);
   return (
     <div class="banner">
-      <p>{isDeleted ? "This document has been deleted." : "All of this document is excluded."}</p>
+      <p>
+        {isDeleted
+          ? "This document has been deleted."
+          : "All of this document is excluded, or is not on this computer."}
+      </p>
       {isDeleted && dossier.canEdit.value && (
         <Form action="Undelete" submit={() => file(dossier, { recover: { document } })} />
       )}

@@ -14,6 +14,7 @@ import { Join, NewDossier } from "./Founding";
 import { NewsList, useNews } from "./News";
 import { offerJoiningAll, Offers, OwnAddress } from "./Offers";
 import { Protection } from "./Sealing";
+import { AllUnsaved } from "./Stranded";
 
 export const Brand = () => (
   <p class="brand">
@@ -39,6 +40,7 @@ export function Home({ me, changed }: { me: Identity; changed(): void }) {
             another key, start Tideline with that key’s home, at this address, to save it.
           </p>
         )}
+        <AllUnsaved />
         <NewsList {...news} />
         <div class="buttons start">
           <button class="primary" onClick={() => openDialog("New dossier", <NewDossier me={me} />)}>

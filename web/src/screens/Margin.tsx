@@ -2,7 +2,7 @@
 
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { route } from "../route";
-import { draftOf } from "../text/drafts";
+import { isWrittenIn } from "../text/drafts";
 import { Card, NewComment } from "./Comments";
 import type { AtDesk } from "./Desk";
 import { SuggestionCard, SuggestionsBar } from "./Suggestions";
@@ -26,9 +26,7 @@ export function Margin({ dossier, editor }: AtDesk) {
     ? NEW_COMMENT
     : (suggester.current.value ?? editor.thread.value ?? sought?.id);
   // A card that is being written in stays, wherever its words go and whoever resolves it.
-  const isInUse = ({ id, remarks }: (typeof threads)[number]) =>
-    [id, ...remarks.map((it) => `${it.id} reworded`)].some((it) => draftOf(it) !== undefined);
-  const inUse = threads.filter(isInUse).map(({ id }) => id);
+  const inUse = threads.filter(isWrittenIn).map(({ id }) => id);
 
   function arrange() {
     // Below the text, a card takes room from it, and must not go because it has pushed its own words out of sight.

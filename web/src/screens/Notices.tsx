@@ -197,6 +197,12 @@ async function ownWork(dossier: Dossier): Promise<string> {
       await dossier.get("own-work/{document}", { document: id }),
     ]);
   }
+  for (const [document, within] of Outbox.places())
+    if (within === dossier.id && !dossier.document(document))
+      sections.push([
+        "Typed in a document that has gone, and not saved",
+        Outbox.unsavedIn(document),
+      ]);
   const written = sections.filter(([, passages]) => passages.length);
   return written.map(([title, passages]) => `# ${title}\n\n${passages.join("\n\n")}\n`).join("\n");
 }

@@ -21,6 +21,7 @@ import { Notices, RemovalExpected, Removed } from "./Notices";
 import { People } from "./People";
 import { Restored } from "./Restored";
 import { Search } from "./Search";
+import { UnsavedElsewhere } from "./Stranded";
 import { openSwitcher } from "./Switcher";
 import { Sync } from "./Sync";
 import { UnfinishedChanges } from "./Unfinished";
@@ -86,6 +87,7 @@ export function Shell({ id, me }: { id: string; me: string }) {
         {listening && <Restored dossier={dossier} listening={listening} />}
         <WorkWaiting dossier={dossier} />
         <MustUpgrade dossier={dossier} />
+        <UnsavedElsewhere dossier={dossier} />
         <Content dossier={dossier} />
         <Notices dossier={dossier} />
       </main>

@@ -2,6 +2,7 @@
 
 import { signal } from "@preact/signals";
 import { decrypt, encrypt, typingKey } from "../peer/secrecy";
+import type { Thread } from "../peer/types";
 
 const STORED_AS = "drafts";
 const all = signal<Record<string, string | undefined>>({});
@@ -24,4 +25,28 @@ export function draftOf(id: string): string | undefined {
 export function keepDraft(id: string, text: string | undefined) {
   all.value = { ...all.peek(), [id]: text };
   sessionStorage.setItem(STORED_AS, encrypt(STORED_AS, JSON.stringify(all.peek())));
+}
+
+let justBegun: string | undefined;
+
+export function beginDraft(id: string, text: string) {
+  justBegun = id;
+  keepDraft(id, text);
+}
+
+/** Whether its box may take the keyboard. One that is merely drawn again must not. */
+export function claimsFocus(id: string): boolean {
+  const isNew = justBegun === id;
+  if (isNew) justBegun = undefined;
+  return isNew;
+}
+
+/** Whether a reply to a thread, or a new wording of one of its remarks, is being written. */
+export function isWrittenIn({ id, remarks }: Thread): boolean {
+  return [id, ...remarks.map((it) => rewordingOf(it.id))].some((it) => draftOf(it) !== undefined);
+}
+
+/** The first remark of a thread has the thread's id, by which the draft of a reply goes. */
+export function rewordingOf(remark: string): string {
+  return `${remark} reworded`;
 }

@@ -21,6 +21,8 @@ const all = signal(new Map<string, string>());
 const unwritten = new Map<string, symbol>();
 /** The names whose latest text the browser would not take. */
 const refused = signal(new Set<string>());
+/** Whether the disk may hold texts that this page has failed to read. */
+export const isReadInPart = signal(false);
 /** How often the copy of each has changed, so that a slow read does not put back an older text. */
 const revisions = new Map<string, number>();
 const listeners = new Set<(name: string) => void>();
@@ -39,7 +41,7 @@ otherWindows.onmessage = ({ data: [name, form] }: MessageEvent<[string, string?]
 };
 
 /** Until this has settled, nothing seems to be kept. */
-export const loading = load().catch(console.warn).then(takeOverLocalStorage).catch(console.warn);
+export const loading = load().then(takeOverLocalStorage).catch(console.warn);
 
 typingKey.subscribe(() => {
   decryptAll();
@@ -90,14 +92,16 @@ export function onKeptElsewhere(listener: (name: string) => void): () => void {
   return () => listeners.delete(listener);
 }
 
-/** Reads one from the disk, since a window that has closed may not have told of its last change. */
-export async function reread(name: string) {
+/** Reads one from the disk, since a window that has closed may not have told of its last change. Says whether it could. */
+export async function reread(name: string): Promise<boolean> {
   const revision = revisions.get(name);
   try {
     const { result } = await database.use("readonly", (store) => store.get(name));
     if (isOnDisk(name) && revisions.get(name) === revision) note(name, result);
+    return true;
   } catch (problem) {
     console.warn(problem);
+    return false;
   }
 }
 
@@ -111,11 +115,16 @@ function note(name: string, form?: string, text = form && decrypt(name, form)) {
   all.value = next;
 }
 
-async function load() {
-  const [names, forms] = await database.use("readonly", (it) => [it.getAllKeys(), it.getAll()]);
-  for (const [index, name] of (names.result as string[]).entries())
-    if (!revisions.has(name)) stored.set(name, forms.result[index]);
-  decryptAll();
+/** Reads those of which this page knows nothing yet. Each is read apart, so that a bad one hides no other. */
+export async function load() {
+  try {
+    const { result } = await database.use("readonly", (store) => store.getAllKeys());
+    const unknown = (result as string[]).filter((name) => !revisions.has(name));
+    isReadInPart.value = (await Promise.all(unknown.map(reread))).includes(false);
+  } catch (problem) {
+    console.warn(problem);
+    isReadInPart.value = true;
+  }
 }
 
 function decryptAll() {

@@ -98,10 +98,6 @@ export class Outbox {
     await navigator.locks.request(`unseen/${document}`, () => {});
   }
 
-  static isLeftIn(document: string): boolean {
-    return namesFor(document).length > 0 || strandedIn(document).length > 0;
-  }
-
   /** What has been typed into a document in any window, and is still not saved. */
   static unsavedIn(document: string): string[] {
     const waiting = namesFor(document).flatMap((name) => wordsOf(read(name)?.edits ?? []));
@@ -164,6 +160,12 @@ export class Outbox {
   private sign(unconfirmed: Unconfirmed): string | undefined {
     return signed("kept", this.name, JSON.stringify(unconfirmed));
   }
+}
+
+/** An earlier release kept the edits alone, without their sentences. */
+export function passagesIn({ passages, edits }: Unconfirmed): Stranded[] {
+  const alone = (insert: string) => ({ was: "", changes: [{ from: 0, to: 0, insert }] });
+  return passages ?? wordsOf(edits).map(alone);
 }
 
 type Entry = Unconfirmed & { signature?: string };

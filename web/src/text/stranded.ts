@@ -1,6 +1,7 @@
 // Typing that has no safe place in the text any more. It stays in the browser, and is shown as
 // unsaved, until the user has dealt with it.
 
+import type { Suggest } from "../peer/types";
 import { isOnDisk, keep, keptUnder } from "./kept";
 import type { Passage } from "./passages";
 
@@ -23,6 +24,8 @@ export function strandedIn(document: string): [name: string, Stranded][] {
   return keptUnder(`${PREFIX}${document}/`).map(([name, text]) => [name, JSON.parse(text)]);
 }
 
-export function discardStranded(name: string) {
-  void keep(name);
+export function suggestedPassage({ context, insert }: Suggest): Stranded {
+  const { before, was, after } = context!;
+  const change = { from: before.length, to: (before + was).length, insert: insert! };
+  return { was: before + was + after, changes: [change] };
 }

@@ -7,8 +7,8 @@ import { toFormatting } from "../format/wire";
 import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
 import type { Formats, Marks, Moment, OutdatedCopy, Reply, Step } from "../peer/types";
-import type { Outbox, Unconfirmed } from "./outbox";
-import { isCutOut, isTouched, type Passage, wordsOf } from "./passages";
+import { type Outbox, passagesIn, type Unconfirmed } from "./outbox";
+import { isCutOut, isTouched, type Passage } from "./passages";
 import { Queue } from "./queue";
 import { compose, composeInOrder, textOf, toPoints } from "./units";
 
@@ -68,6 +68,8 @@ export class Writer {
   private isReturning = false;
   /** Whether some edits have been sent on this connection, and not answered. */
   private isInFlight = false;
+  /** Whether the peer's disk has failed since the last save. What it refused may then turn up after a restart. */
+  private isInDoubt = false;
   /** Why the peer has been asked to open the document afresh, if it has. Nothing else is heard until then. */
   private reopening?: "undercut" | "cut out" | "apart";
   /** How many times the peer has been asked to open the document. */
@@ -178,7 +180,7 @@ export class Writer {
       case "saved":
         this.queue!.confirm(reply.count);
         [this.version, this.obstacle.value] = [reply.version, null];
-        this.seen = reply.version.operations;
+        [this.seen, this.isInDoubt] = [reply.version.operations, false];
         this.recall();
         return this.proceed();
       case "stale":
@@ -187,6 +189,7 @@ export class Writer {
         this.recall();
         return this.proceed();
       case "refused":
+        this.isInDoubt ||= reply.problem.kind === "failed";
         this.recall();
         this.stall(new Problem(reply.problem.kind, reply.problem.cause));
         return this.screen ? this.wait(RETRY_MS, () => this.proceed()) : this.end();
@@ -199,7 +202,7 @@ export class Writer {
 
   private recall() {
     this.isInFlight = false;
-    this.queue!.recall();
+    if (!this.isInDoubt) this.queue!.recall();
   }
 
   private async resume(opening: Opening) {
@@ -234,17 +237,13 @@ export class Writer {
   private open(text: Text, { saved, steps, formats }: Opening): Queue {
     const queue = new Queue(text, steps.length ? undefined : toFormatting(text, formats));
     const kept = this.outbox.read();
-    const { version = this.lastShown, edits = [], passages } = kept ?? {};
+    const { version = this.lastShown, edits = [] } = kept ?? {};
     [this.queue, this.version, this.seen] = [queue, version, version?.operations ?? 0];
     if (typeof saved === "number") {
       this.savedSince = edits.slice(0, saved);
       for (let index = saved; index < edits.length; index++)
         queue.pushSteps(edits[index], kept!.formats?.[index], kept!.typedOn?.[index] ?? this.seen);
-    } else {
-      // An earlier release kept the edits alone, without their sentences.
-      const alone = (insert: string) => ({ was: "", changes: [{ from: 0, to: 0, insert }] });
-      this.outbox.strand(passages ?? wordsOf(edits).map(alone));
-    }
+    } else if (kept) this.outbox.strand(passagesIn(kept));
     this.countUnsaved(queue.strokes);
     this.screen?.open(queue.confirmed, queue.changes, queue.shownFormatting);
     return queue;
