@@ -708,3 +708,7 @@ It was changed to play further seeds if that alone was lacking. Two readers in t
 **So the test is as it was, and can still fail by chance.** The cure is a step that makes sure of a signed edit which must be excluded. That is not built.
 
 The checker keeps one new clause, which only adds to it: what a struck key signs after the faults must be in nobody's text. No planted lie tries that.
+
+## Exports and kept typing
+
+`lost/export_overwrites_a_file_that_is_saved_meanwhile` is played as before, and then again with every file out of date, since an export now passes over a current one. It also checks the text that the spared file gives on import.

@@ -471,7 +471,7 @@ pub enum Request {
         // Refreshes an earlier export in place. Off because a file that was edited since would be
         // lost. Turn it on for a folder that nobody else writes. The gain was not measured. It has
         // no journal entry; the nearest is journal/command-line.md.
-        /// Replace files that hold something else
+        /// Replace files that have changes which were never imported
         #[arg(long)]
         force: bool,
     },

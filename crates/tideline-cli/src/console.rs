@@ -6,6 +6,7 @@
 use std::{
     fmt::Display,
     io::{self, IsTerminal},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use serde::Serialize;
@@ -17,6 +18,9 @@ use crate::{
     spool::{self, Stream},
     unseen::{is_deceptive, with_signs},
 };
+
+/// Whether the command has saved what it was asked to. A script would do that again if it then failed.
+static IS_SAVED: AtomicBool = AtomicBool::new(false);
 
 /// The standard streams, and whom they are for.
 #[derive(Clone, Copy)]
@@ -34,13 +38,23 @@ impl Console {
         if !self.json {
             return self.say(describe(result));
         }
-        remark((harmless_json(result).map_err(Problem::unexpected)? + "\n").as_bytes())
+        self.remark((harmless_json(result).map_err(Problem::unexpected)? + "\n").as_bytes())
+    }
+
+    /// The same for a command that has saved its work, and so succeeds even if that cannot be printed.
+    pub fn report_saved<T: Serialize>(
+        self,
+        result: &T,
+        describe: impl FnOnce(&T) -> Vec<String>,
+    ) -> Result<(), Problem> {
+        IS_SAVED.store(true, Ordering::Relaxed);
+        self.report(result, describe)
     }
 
     /// Prints lines that are for people only. Each stays one line, whatever is in it.
     pub fn say(self, lines: impl IntoIterator<Item = impl Display>) -> Result<(), Problem> {
         let mut lines = lines.into_iter().filter(|_| !self.json);
-        lines.try_for_each(|line| remark((harmless(&line) + "\n").as_bytes()))
+        lines.try_for_each(|line| self.remark((harmless(&line) + "\n").as_bytes()))
     }
 
     /// Prints other people's text: exactly to a file or a pipe, and harmlessly to a terminal.
@@ -63,9 +77,25 @@ impl Console {
 
     /// Waits until the reader has taken all that was [spooled](spool).
     pub fn finish(self) -> Result<(), Problem> {
-        match spool::finish() {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            outcome => outcome.map_err(Problem::unexpected),
+        spool::finish().or_else(|error| self.excuse(&error))
+    }
+
+    /// Prints what a command has to say beside its work.
+    fn remark(self, bytes: &[u8]) -> Result<(), Problem> {
+        print(bytes).or_else(|error| self.excuse(&error))
+    }
+
+    /// If the reader has gone, the work goes on, so that the exit status still tells whether it was done.
+    fn excuse(self, error: &io::Error) -> Result<(), Problem> {
+        let cause = format!("the output could not be written: {error}");
+        if error.kind() == io::ErrorKind::BrokenPipe {
+            Ok(())
+        } else if IS_SAVED.load(Ordering::Relaxed) {
+            self.alarm(&cause, "your change is saved, so do not repeat it");
+            Ok(())
+        } else {
+            let hint = "whatever the command has changed is saved, so look before you repeat it";
+            Err(Kind::Failed.because(cause, hint))
         }
     }
 
@@ -128,15 +158,6 @@ impl Console {
 
 fn print(bytes: &[u8]) -> io::Result<()> {
     spool::write(Stream::Output, bytes)
-}
-
-/// Prints what a command has to say beside its work. If the reader has gone, the work goes on, so
-/// that the exit status still tells whether it was done.
-fn remark(bytes: &[u8]) -> Result<(), Problem> {
-    match print(bytes) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        outcome => outcome.map_err(Problem::unexpected),
-    }
 }
 
 fn harmless(line: &impl Display) -> String {

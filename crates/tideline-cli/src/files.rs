@@ -127,9 +127,17 @@ impl Finished {
 
     /// The same for many, with one wait for each folder.
     pub fn publish_all(files: Vec<Self>) -> Result<(), Problem> {
+        Self::publish_where(files, |_| true)
+    }
+
+    /// The same for those whose place `is_free`, which is asked at the last moment. The rest are dropped.
+    pub fn publish_where(
+        files: Vec<Self>,
+        mut is_free: impl FnMut(&Path) -> bool,
+    ) -> Result<(), Problem> {
         let folders = BTreeSet::from_iter(files.iter().map(|it| folder_of(&it.target).to_owned()));
         let _uninterrupted = Leftovers::lock();
-        files.into_iter().try_for_each(Self::rename)?;
+        files.into_iter().filter(|it| is_free(&it.target)).try_for_each(Self::rename)?;
         folders.iter().try_for_each(|folder| sync_folder(folder))
     }
 
@@ -181,7 +189,7 @@ fn sync_folder(folder: &Path) -> Result<(), Problem> {
     }
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref())
 }
 

@@ -24,6 +24,8 @@ pub const HIDDEN_PREFIX: &str = ".tideline-draft-";
 pub const VISIBLE_PREFIX: &str = "unfinished-tideline-draft-";
 /// Clearing a folder takes far less. A longer lock is some other program's, as under `flock`.
 const CLEARING_PATIENCE: Duration = Duration::from_secs(1);
+/// Replacing one small file takes far less.
+const TURN_PATIENCE: Duration = Duration::from_secs(3);
 const LOCK_RETRY: Duration = Duration::from_millis(5);
 /// Each lock takes an open file, and an export can have any number of folders.
 const MOST_LOCKS: usize = 64;
@@ -56,6 +58,26 @@ impl Leftovers {
         Ok(())
     }
 
+    /// Waits until no other command writes in `folder`, and keeps them out until this one [leaves](Self::leave).
+    /// A lock that outlasts the wait is no reason to fail.
+    pub fn enter_alone(&mut self, folder: &Path) -> Result<(), Problem> {
+        self.enter(folder)?;
+        let Some(Some(lock)) = self.folders.get(folder) else { return Ok(()) };
+        _ = lock.unlock();
+        let began = Instant::now();
+        while is_refused(lock.try_lock()) && began.elapsed() < TURN_PATIENCE {
+            std::thread::sleep(LOCK_RETRY);
+        }
+        Ok(())
+    }
+
+    /// Lets go of a folder in which this process has no draft, and will write only [alone](Self::enter_alone).
+    pub fn leave(&mut self, folder: &Path) {
+        if let Some(Some(lock)) = self.folders.get(folder) {
+            _ = lock.unlock();
+        }
+    }
+
     /// Has a draft deleted if the process is told to stop.
     pub fn add(&mut self, draft: &Path) {
         self.drafts.push(draft.to_owned());
@@ -78,7 +100,6 @@ fn clear_and_lock(folder: &Path) -> Result<Option<Latch>, Problem> {
     }
     // A drop box cannot be opened, and a missing folder is reported when the draft is made.
     let Ok(lock) = latch(folder) else { return Ok(None) };
-    let is_refused = |outcome| matches!(outcome, Err(TryLockError::WouldBlock));
     if !is_refused(lock.try_lock()) {
         remove_drafts(folder)?;
     }
@@ -87,6 +108,10 @@ fn clear_and_lock(folder: &Path) -> Result<Option<Latch>, Problem> {
         std::thread::sleep(LOCK_RETRY);
     }
     Ok(Some(lock))
+}
+
+fn is_refused(outcome: Result<(), TryLockError>) -> bool {
+    matches!(outcome, Err(TryLockError::WouldBlock))
 }
 
 fn remove_drafts(folder: &Path) -> Result<(), Problem> {

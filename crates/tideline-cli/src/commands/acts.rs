@@ -164,7 +164,7 @@ impl Context {
 
     pub async fn sign(&self, path: &str, request: &impl Serialize) -> Outcome {
         let signed = self.client.post(path, request).await?;
-        self.console.report(&signed, |signed| vec![saved(signed)])
+        self.console.report_saved(&signed, |signed| vec![saved(signed)])
     }
 
     async fn preview(

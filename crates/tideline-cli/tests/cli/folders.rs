@@ -443,3 +443,22 @@ fn a_change_to_a_sentence_from_which_an_edit_has_since_been_excluded_is_marked()
     assert!(offered.contains("The fee is 950 pounds."), "{offered}");
     Ok(())
 }
+
+#[test]
+fn an_export_refreshes_the_files_that_it_wrote_and_names_every_one_that_was_edited() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, _, file) = exported(&sandbox)?;
+    change(&ann, "400", "900")?;
+    ann.run("export d out")?;
+    assert_eq!(fs::read_to_string(&file)?, LEASE.replace("400", "900"));
+
+    change_file(&file, "Monday", "Friday")?;
+    change_file(&file.with_file_name("notes.md"), "tide", "ebb")?;
+    let said = refusal(&ann, "export d out")?;
+    assert!(said.contains("lease.md") && said.contains("notes.md"), "{said}");
+    ann.run("import d out")?;
+    change(&ann, "900", "950")?;
+    ann.run("export d out")?;
+    assert_eq!(fs::read_to_string(&file)?, LEASE.replace("400", "950").replace("Monday", "Friday"));
+    Ok(())
+}

@@ -1,9 +1,11 @@
 //! Finding an exhibit by what a person typed.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{Dossier, Exhibit, OpId};
 
 use super::excluded;
-use crate::{Kind, Problem, Service, lookup};
+use crate::{Kind, Person, Problem, Service, lookup};
 
 /// `tideline excluded` shows so much of an edit's id.
 const HANDLE_DIGITS: usize = 12;
@@ -29,13 +31,26 @@ pub(super) fn find(dossier: &Dossier, typed: &str, meant: Meant) -> Result<Exhib
     if named.iter().any(|it| it.name == typed) {
         named.retain(|it| it.name == typed);
     }
+    if meant == Meant::Unknown && !named.is_empty() {
+        // Whoever gave a name need not know that it has been numbered or changed, and numbers can change too.
+        let given = named.iter().filter_map(|it| view.exhibit(it.id));
+        let rivals = given.flat_map(|it| view.exhibits_ever_called(&it.name));
+        let ids = BTreeSet::from_iter(rivals.chain(named.iter().cloned()).map(|it| it.id));
+        if ids.len() > named.len() {
+            named = view.exhibits();
+            named.retain(|it| ids.contains(&it.id));
+        }
+    }
     let is_meant = |it: &Exhibit| it.is_deleted == (meant == Meant::Deleted);
     if meant != Meant::Unknown && named.iter().any(is_meant) {
         named.retain(is_meant);
     }
     let handles = named.iter().map(|it| match it.is_deleted {
         true => format!("{}, which is deleted", it.id),
-        false => format!("{}, which is on the list", it.id),
+        false => {
+            let by = Person::of(&view, dossier.graph().author(it.attached));
+            format!("{}, which is on the list as {:?}, from {by}", it.id, it.name)
+        }
     });
     let mut handles = Vec::from_iter(handles);
     if named.is_empty() || meant == Meant::Unknown {

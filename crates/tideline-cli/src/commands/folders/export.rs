@@ -8,7 +8,8 @@ use std::{
 
 use serde_json::json;
 use tideline_api::{
-    Basis, Exported, FolderHasher, Kind, Problem, as_exported, count, steers_direction,
+    Basis, DocumentText, Exported, FolderHasher, Kind, Problem, as_exported, count,
+    steers_direction,
 };
 use tideline_core::appearance::{composed, decomposed};
 
@@ -23,6 +24,19 @@ use crate::{
     files::{Draft, Finished, file_problem, make_folder},
 };
 
+/// A document's file, and what was in its place when the export began.
+struct Planned {
+    file: PathBuf,
+    /// Its key in the folder's record.
+    key: String,
+    text: String,
+    /// The hash of what was there, if anything was.
+    found: Option<String>,
+    /// Whether that was this very text.
+    is_current: bool,
+    read: DocumentText,
+}
+
 impl Context {
     pub async fn export(&self, dossier: &str, folder: &Path, force: bool) -> Outcome {
         self.warn_of_unfinished(dossier).await?;
@@ -32,46 +46,66 @@ impl Context {
         let earlier = self.earlier_exports(&owner, folder, is_doubtful).await?;
         let hasher = FolderHasher::of(&owner)?;
         let paths = files_for(documents.iter().map(|it| &it.document));
-        let (mut files, mut known) = (Vec::new(), BTreeMap::new());
+        let last =
+            FolderRecord::read(folder).ok().and_then(|mut it| it.exports.remove(&owner.dossier));
+        let (mut files, mut known, mut edited) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (read, path) in documents.into_iter().zip(paths) {
             let path = as_spelt_in(folder, &path);
             refuse_links(folder, &path)?;
-            let file = folder.join(&path);
+            let (file, key) = (folder.join(&path), hasher.hash(key_of(&path)));
             let text = as_exported(&read.text);
-            if earlier.may_have_only_copy(&path, &file) && holds_other_than(&file, &text)? {
-                return Err(would_lose(&file));
+            let (found, hash) = (hash_of(&file, &hasher)?, hasher.hash(&text));
+            if let Some(found) = found.as_ref().filter(|it| **it != hash) {
+                if earlier.may_have_only_copy(&path, &file) {
+                    return Err(would_lose(&file));
+                }
+                if !last.as_ref().is_some_and(|it| it.knows(&key, found)) {
+                    edited.push(file.clone());
+                }
             }
-            if !force && holds_other_than(&file, &text)? {
-                let cause = format!("{} holds something else", file.display());
-                return Err(Kind::Conflict.because(cause, "choose another folder, or add --force"));
-            }
-            let basis = Basis::exported(&read.document.id);
-            known.insert(hasher.hash(key_of(&path)), KnownFile::new(hasher.hash(&text), basis));
-            files.push((file, text, read));
+            let is_current = found.as_ref() == Some(&hash);
+            known.insert(key.clone(), KnownFile::new(hash, Basis::exported(&read.document.id)));
+            files.push(Planned { file, key, text, found, is_current, read });
+        }
+        if !force && !edited.is_empty() {
+            let verb = if edited.len() == 1 { "holds" } else { "hold" };
+            let cause = format!("{} {verb} something else, so nothing was written", named(&edited));
+            let hint = "import your changes first, or choose another folder, or add --force to overwrite them";
+            return Err(Kind::Conflict.because(cause, hint));
         }
         let record = self.record_for_export(&owner.dossier, folder).await?;
-        if earlier.lacks_own
-            && let Some(last) = record.exports.get(&owner.dossier)
-        {
-            // It would be recorded as a deleted document's file, which no import brings in.
-            let is_left = |path: &PathBuf| {
-                let key = hasher.hash(key_of(path));
-                !known.contains_key(&key)
-                    && last.files.get(&key).is_some_and(|it| it.basis.is_some())
-            };
-            if let Some(path) = markdown_in(folder)?.into_iter().find(is_left) {
-                return Err(would_lose(&folder.join(path)));
+        let left = match &last {
+            Some(last) if last.files.keys().any(|it| !known.contains_key(it)) => {
+                let is_left = |path: PathBuf| {
+                    let key = hasher.hash(key_of(&path));
+                    let file = last.files.get(&key).filter(|_| !known.contains_key(&key))?;
+                    Some((folder.join(path), file.basis.is_some()))
+                };
+                markdown_in(folder)?.into_iter().filter_map(is_left).collect()
             }
+            _ => BTreeMap::new(),
+        };
+        // It would be recorded as a deleted document's file, which no import brings in.
+        if let Some((file, _)) = left.iter().find(|it| earlier.lacks_own && *it.1) {
+            return Err(would_lose(file));
         }
-        let texts = files.iter().map(|(file, text, _)| (file.as_path(), text.as_str()));
-        write_folder(
-            folder,
-            texts,
-            record,
-            owner.dossier,
-            Export { version: Some(version), files: known, sent: BTreeMap::new() },
-        )?;
-        for (file, _, read) in &files {
+        let export = Export { version: Some(version), files: known, sent: BTreeMap::new() };
+        let spared = write_folder(folder, &files, &hasher, record, owner.dossier, export)?;
+        for file in left.keys() {
+            let warning = format!(
+                "{} is still there, though its document has been deleted, renamed or excluded",
+                file.display()
+            );
+            self.console.alarm(&warning, "delete it before you hand the folder to anyone");
+        }
+        if !spared.is_empty() {
+            let cause = format!(
+                "the export is written but for {}, which changed meanwhile",
+                named(&spared)
+            );
+            return Err(Kind::Conflict.because(cause, "import your changes, and export again"));
+        }
+        for Planned { file, read, .. } in &files {
             self.warn_of_misreadings(&file.display().to_string(), read);
             if read.document.has_lookalike {
                 self.console.warn(&format!("{}: {LOOKALIKE}", file.display()));
@@ -79,8 +113,8 @@ impl Context {
         }
         let mut report = json!({ "documents": files.len() });
         // A program is given none of the warnings above, and must know which files differ from their texts.
-        let altered = files.iter().filter(|(.., read)| read.text.contains(steers_direction));
-        let altered = Vec::from_iter(altered.map(|(file, ..)| file.display().to_string()));
+        let altered = files.iter().filter(|it| it.read.text.contains(steers_direction));
+        let altered = Vec::from_iter(altered.map(|it| it.file.display().to_string()));
         if !altered.is_empty() {
             report["marks_left_out_of"] = json!(altered);
         }
@@ -117,43 +151,71 @@ fn would_lose(file: &Path) -> Problem {
     Kind::Conflict.because(cause, hint)
 }
 
+fn named(files: &[PathBuf]) -> String {
+    Vec::from_iter(files.iter().map(|it| it.display().to_string())).join(", ")
+}
+
 /// Writes the files of an export, and its record. Nothing is replaced until all is on the disk, so a
-/// full stick is left with the last export as it was.
-fn write_folder<'a>(
+/// full stick is left with the last export as it was. Returns those that it spares, since they have changed meanwhile.
+fn write_folder(
     folder: &Path,
-    texts: impl Iterator<Item = (&'a Path, &'a str)> + Clone,
+    files: &[Planned],
+    hasher: &FolderHasher,
     mut record: FolderRecord,
     dossier: String,
     mut export: Export,
-) -> Outcome {
-    let parents = texts.clone().filter_map(|(file, _)| file.parent());
+) -> Result<Vec<PathBuf>, Problem> {
+    let outdated = files.iter().filter(|it| !it.is_current);
+    let outdated = BTreeMap::from_iter(outdated.map(|it| (it.file.as_path(), it)));
+    let parents = outdated.keys().filter_map(|file| file.parent());
     for parent in BTreeSet::from_iter(parents.chain([folder])) {
         make_folder(parent)?;
     }
     let mut drafts = Vec::new();
-    for (file, text) in texts {
+    for Planned { file, text, is_current, .. } in files {
+        if *is_current {
+            // Another program may have written it, and the stick may be pulled out at once.
+            _ = fs::File::open(file).and_then(|it| it.sync_all());
+            continue;
+        }
         let mut draft = Draft::replacing(file)?;
         draft.write(text.as_bytes())?;
         drafts.push(draft.finish()?);
     }
+    let last = record.exports.remove(&dossier);
     // The file of a document that has been renamed or deleted stays, and must not pass for a new one.
-    for (key, mut left) in record.exports.remove(&dossier).into_iter().flat_map(|it| it.files) {
+    for (key, mut left) in last.iter().flat_map(|it| it.files.clone()) {
         left.basis = None;
         export.files.entry(key).or_insert(left);
     }
     record.exports.insert(dossier.clone(), Export { version: None, ..export.clone() });
     let interrupted = record.draft()?;
-    record.exports.insert(dossier, export);
-    let finished = record.draft()?;
+    record.exports.insert(dossier.clone(), export.clone());
+    let mut finished = record.draft()?;
     interrupted.publish()?;
-    Finished::publish_all(drafts)?;
-    finished.publish()
+    let mut spared = Vec::new();
+    Finished::publish_where(drafts, |file| {
+        let is_as_found = hash_of(file, hasher).is_ok_and(|it| it == outdated[file].found);
+        spared.extend((!is_as_found).then_some(outdated[file]));
+        is_as_found
+    })?;
+    if !spared.is_empty() {
+        // Each is still a change to the text that it had before.
+        for Planned { key, .. } in &spared {
+            export.files.remove(key);
+            export.files.extend(last.as_ref().and_then(|it| Some((key.clone(), it.carried(key)?))));
+        }
+        record.exports.insert(dossier, export);
+        finished = record.draft()?;
+    }
+    finished.publish()?;
+    Ok(spared.into_iter().map(|it| it.file.clone()).collect())
 }
 
-fn holds_other_than(file: &Path, text: &str) -> Result<bool, Problem> {
+fn hash_of(file: &Path, hasher: &FolderHasher) -> Result<Option<String>, Problem> {
     match fs::read(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        read => Ok(read.map_err(|error| file_problem(file, &error))? != text.as_bytes()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => Ok(Some(hasher.hash(read.map_err(|error| file_problem(file, &error))?))),
     }
 }
 

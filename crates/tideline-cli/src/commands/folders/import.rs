@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter, mem,
+    iter,
     path::Path,
 };
 
@@ -28,7 +28,7 @@ impl Context {
         let owner: FolderOwner = self.client.get(&within(&request.dossier, "folder-owner")).await?;
         let id = &owner.dossier;
         let dossiers = Vec::from_iter(iter::once(id).chain(&owner.moved_from));
-        let (mut record, place) = FolderRecord::governing(&request.folder, &dossiers)?;
+        let (record, place) = FolderRecord::governing(&request.folder, &dossiers)?;
         let mut sources = self.read_sources(&request.folder, &place)?;
         note_answers(&mut sources, &request)?;
         let (export, hasher) = (record.exports.get(id).cloned(), FolderHasher::of(&owner)?);
@@ -52,10 +52,10 @@ impl Context {
             }
             Some(export) => {
                 let missing = self.missing_files(&export, &hasher, &sources, &place);
-                self.merge_changes(id, &mut record, export, &hasher, sources, &missing).await?
+                self.merge_changes(id, &record, &export, &hasher, sources, &missing).await?
             }
         };
-        self.console.report(&imported, |Imported { changed, unchanged, caveat }| {
+        self.console.report_saved(&imported, |Imported { changed, unchanged, caveat }| {
             let changed = count(changed.len(), "document");
             let saved = format!("Saved {changed}; {unchanged} needed no change.");
             [saved].into_iter().chain(caveat.clone()).collect()
@@ -108,8 +108,8 @@ impl Context {
     async fn merge_changes(
         &self,
         dossier: &str,
-        record: &mut FolderRecord,
-        mut export: Export,
+        record: &FolderRecord,
+        export: &Export,
         hasher: &FolderHasher,
         mut sources: Vec<Source>,
         missing: &BTreeSet<String>,
@@ -129,38 +129,48 @@ impl Context {
         let is_changed = |(key, hash)| export.files.get(&key).is_none_or(|it| it.hash != hash);
         let present = BTreeSet::from_iter(sources.iter().map(|it| hasher.hash(&it.key)));
         // An unchanged file may then hold the only copy of some work.
-        let is_lacked = self.lacks(dossier, &export).await? == Some(true);
+        let is_lacked = self.lacks(dossier, export).await? == Some(true);
         let has_document = |(key, _)| export.files.get(&key).is_some_and(|it| it.basis.is_some());
         sources.retain(|it| {
             is_changed(hashes(it)) || is_lacked && !it.bytes.is_empty() && has_document(hashes(it))
         });
         let files =
             sources.iter().map(|it| self.as_change(it, export.files.get(&hasher.hash(&it.key))));
-        let import = FolderImport { version, files: files.collect::<Result<_, _>>()? };
+        let import =
+            FolderImport { version: version.clone(), files: files.collect::<Result<_, _>>()? };
 
-        let sent =
-            BTreeMap::from_iter(export.sent.clone().into_iter().chain(sources.iter().map(hashes)));
+        let mut sent = BTreeMap::from_iter(sources.iter().map(hashes));
+        sent.retain(|key, _| !export.sent.contains_key(key));
         // A folder that cannot be written to may still be imported. That is said afterwards.
-        let is_noted =
-            sent != export.sent && record.save(dossier, &Export { sent, ..export.clone() }).is_ok();
+        let is_noted = !sent.is_empty()
+            && record.amend(dossier, &version, |it| it.sent.extend(sent.clone())).is_ok();
         let path = within(dossier, "folder");
         let answer = self.client.with_progress("Importing", self.client.post(&path, &import)).await;
         if is_noted && answer.as_ref().is_err_and(is_refusal) {
-            record.save(dossier, &export)?;
+            record
+                .amend(dossier, &version, |it| it.sent.retain(|key, _| !sent.contains_key(key)))?;
         }
-        let FolderImported { imported, notes, taken_back, version, bases } = answer?;
+        let FolderImported { imported, notes, taken_back, version: later, bases } = answer?;
 
-        export.version = Some(version);
-        for ((key, hash), basis) in sources.iter().map(hashes).zip(bases) {
-            export.sent.remove(&key);
-            export.files.insert(key, KnownFile::new(hash, basis));
-        }
-        let mut has_news = !sources.is_empty();
-        for (key, file) in &mut export.files {
-            let is_missing = missing.contains(key) || file.was_missing && !present.contains(key);
-            has_news |= mem::replace(&mut file.was_missing, is_missing) != is_missing;
-        }
-        if has_news && let Err(problem) = record.save(dossier, &export) {
+        let is_missing = |key: &String, file: &KnownFile| {
+            missing.contains(key) || file.was_missing && !present.contains(key)
+        };
+        let has_news = !sources.is_empty()
+            || export.files.iter().any(|(key, file)| file.was_missing != is_missing(key, file));
+        let note = |export: &mut Export| {
+            export.version = Some(match &export.version {
+                Some(another) if *another != version => later.joined(another),
+                _ => later,
+            });
+            for ((key, hash), basis) in sources.iter().map(hashes).zip(bases) {
+                export.sent.remove(&key);
+                export.files.insert(key, KnownFile::new(hash, basis));
+            }
+            for (key, file) in &mut export.files {
+                file.was_missing = is_missing(key, file);
+            }
+        };
+        if has_news && let Err(problem) = record.amend(dossier, &version, note) {
             let warning = format!("the folder could not be told of this import: {}", problem.cause);
             self.console.alarm(&warning, "export afresh before you change its files again");
         }

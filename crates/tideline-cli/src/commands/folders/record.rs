@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use tideline_api::{Basis, FolderVersion, Kind, Problem, file_name_as_text};
 use tideline_core::appearance::composed;
 
-use crate::files::{Draft, Finished, file_problem};
+use crate::{
+    files::{Draft, Finished, file_problem, folder_of},
+    leftovers::Leftovers,
+};
 
 const FILE_NAME: &str = ".tideline-version";
 
@@ -43,6 +46,19 @@ pub struct KnownFile {
     /// Whether the last import found it gone, so that a file of its name may be another.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_missing: bool,
+}
+
+impl Export {
+    /// Whether the file with this key had this hash when it was last exported or imported.
+    pub fn knows(&self, key: &str, hash: &str) -> bool {
+        self.files.get(key).is_some_and(|it| it.hash == hash)
+    }
+
+    /// What a later export is to remember of a file that it has not replaced.
+    pub fn carried(&self, key: &str) -> Option<KnownFile> {
+        let (file, version) = (self.files.get(key)?.clone(), self.version.clone()?);
+        Some(KnownFile { basis: file.basis.map(|it| it.in_version(version)), ..file })
+    }
 }
 
 impl KnownFile {
@@ -90,10 +106,28 @@ impl FolderRecord {
         Ok((own, PathBuf::new()))
     }
 
-    /// Replaces what the folder remembers of one dossier, durably.
-    pub fn save(&mut self, dossier: &str, export: &Export) -> Result<(), Problem> {
-        self.exports.insert(dossier.into(), export.clone());
-        self.draft()?.publish()
+    /// Changes what the folder remembers of the export of one dossier that has this `version`, durably. The
+    /// record is read afresh, under a lock, since another command may have changed it.
+    pub fn amend(
+        &self,
+        dossier: &str,
+        version: &FolderVersion,
+        change: impl FnOnce(&mut Export),
+    ) -> Result<(), Problem> {
+        let folder = folder_of(&self.path);
+        let save = || {
+            let mut record = Self::read(folder)?;
+            let export = record.exports.get_mut(dossier);
+            let is_same = |it: &FolderVersion| it.is_of_same_export(version);
+            change(export.filter(|it| it.version.as_ref().is_some_and(is_same)).ok_or_else(
+                || Kind::Conflict.because("it has been exported to meanwhile", "export afresh"),
+            )?);
+            record.draft()?.publish()
+        };
+        Leftovers::lock().enter_alone(folder)?;
+        let saved = save();
+        Leftovers::lock().leave(folder);
+        saved
     }
 
     /// The refusal to import a folder whose record `is` as described.

@@ -114,8 +114,21 @@ impl FolderVersion {
         self.imported.iter().map(|it| locate_stretch(graph, it)).collect()
     }
 
-    pub(super) fn is_of_same_export(&self, other: &Self) -> bool {
+    pub(super) fn tips(&self) -> &[String] {
+        &self.tips
+    }
+
+    /// Whether the two differ only in what has been imported since.
+    pub fn is_of_same_export(&self, other: &Self) -> bool {
         self.tips == other.tips
+    }
+
+    /// The same, with whatever else another import of that export has taken in.
+    #[must_use]
+    pub fn joined(mut self, other: &Self) -> Self {
+        let more = other.imported.iter().filter(|it| !self.imported.contains(it));
+        self.imported.extend(Vec::from_iter(more.cloned()));
+        self
     }
 
     pub(super) fn with_imported(self, graph: &Graph, stretches: &[[Op; 2]]) -> Self {

@@ -147,11 +147,27 @@ pub async fn import_folder(
     request: FolderImport,
 ) -> Result<FolderImported, Problem> {
     load_versions(service, dossier, &request).await?;
-    let trips = RoundTrips::amend(service, dossier, |it| it.unfinished += 1).await?;
-    let me = service.peer.key();
-    let plan = move |dossier: &Dossier| FolderPlan::of(dossier, me, &trips, request);
+    RoundTrips::amend(service, dossier, |it| it.unfinished += 1).await?;
+    let (me, records) = (service.peer.key(), service.records(dossier).await?);
+    let plan = move |dossier: &Dossier| {
+        // It is read only now, since another import may have come first.
+        let mut trips = RoundTrips::load(&records);
+        trips.unfinished = trips.unfinished.saturating_sub(1);
+        FolderPlan::of(dossier, me, &trips, request)
+    };
     let sign = |desk: &mut Desk, mut plan: FolderPlan| {
-        desk.sign(|author| plan.sign(author))?;
+        let records = desk.open.records();
+        desk.sign(|author| {
+            plan.sign(author)?;
+            let attempts = plan.attempts(author.graph());
+            if !attempts.is_empty() {
+                // If the disk takes the edits and not this, a repeat is compared with the text, as a copy of the folder is.
+                _ = RoundTrips::amend_in(&records, |trips| {
+                    attempts.into_iter().for_each(|it| trips.add_attempt(it));
+                });
+            }
+            Ok(())
+        })?;
         Ok((plan, desk.dossier().clone(), desk.caveat()))
     };
     let (imported, parts) = match service.plan_and_sign(dossier, plan, sign).await {

@@ -5,7 +5,7 @@ use std::{cell::OnceCell, collections::HashSet, mem, ops::Range};
 use tideline_core::{
     Author, Char, ClaimKind, Deleters, Document, Dossier, Key, Op, Refusal, Revision, View,
     appearance::composed,
-    graph::{Cut, Effect},
+    graph::{Cut, Effect, Graph},
 };
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
     merge::Merge,
     new_document, pictures,
     provenance::{LaterEdits, Provenance, Recorded, Tracer, is_within},
+    repeats::{self, Attempt},
     round_trips::{NamedStretch, PastImport, RoundTrips},
 };
 use crate::{
@@ -66,6 +67,8 @@ struct PlannedFile {
     /// Its place in the request.
     index: usize,
     name: String,
+    /// Its [hash as it was sent](repeats::hash_of), unless it was saved earlier.
+    hash: Option<String>,
     /// Its document's root and the characters that it keeps, unless it makes a document.
     kept: Option<(Char, Vec<Char>)>,
 }
@@ -103,6 +106,8 @@ impl FolderPlan {
         let mut planner =
             Planner { dossier, me, trips, tracer, deleters, plan, views, claims, doubtful };
         let mut files = Vec::from_iter(files.into_iter().enumerate());
+        let hashes = files.iter().map(|(_, file)| repeats::hash_of(&version, file));
+        let hashes: Vec<String> = hashes.collect::<Result<_, _>>()?;
         let own_loss = version.without_lost_work(dossier.graph(), me);
         let held = own_loss.clone().unwrap_or_else(|| version.held_part(dossier.graph()));
         let own = planner.part_for(&held)?;
@@ -116,7 +121,7 @@ impl FolderPlan {
             planner.plan.notes.push(EXCLUDED_IMPORT.into());
         }
         for (index, file) in files {
-            planner.add(index, file)?;
+            planner.add(index, file, &hashes[index])?;
         }
         if planner.doubtful.is_empty() {
             Ok(planner.plan)
@@ -144,6 +149,15 @@ impl FolderPlan {
             part.signed = first..author.graph().end();
         }
         Ok(())
+    }
+
+    /// What to record once it is signed, and before it is saved.
+    pub fn attempts(&self, graph: &Graph) -> Vec<Attempt> {
+        let attempt = |Part { files, signed, .. }: &Part| Attempt {
+            files: files.iter().filter_map(|it| it.hash.clone()).collect(),
+            signed: [signed.start, Op(signed.end.0 - 1)].map(|op| spell(&graph.name(op))),
+        };
+        self.parts.iter().filter(|it| !it.signed.is_empty()).map(attempt).collect()
     }
 
     /// What is to be said once it is signed, and what the home is to remember of each part and its edits.
@@ -329,13 +343,19 @@ impl Planner<'_> {
         Ok(())
     }
 
-    fn add(&mut self, index: usize, mut file: FolderFile) -> Result<(), Problem> {
+    fn add(&mut self, index: usize, mut file: FolderFile, hash: &String) -> Result<(), Problem> {
+        let graph = self.dossier.graph();
+        let saved = repeats::saved_as(graph, &self.trips.attempts, hash);
+        let hash = saved.is_none().then(|| hash.clone());
         self.drop_basis_of_reused_name(&mut file)?;
         let traced = file.basis.take().map(|it| self.trace(&it, &mut file)).transpose()?;
         let (now, FolderFile { name, text, .. }) = (self.dossier.now(), &file);
         let namesake = now.document(name);
-        let start = if let Some(start) = traced {
+        let made = saved.and_then(|it| repeats::making_of(graph, it, name));
+        let mut start = if let Some(start) = traced {
             start
+        } else if let Some(document) = made.and_then(|it| now.document_with_id(graph.id(it))) {
+            Start { part: 0, document, chars: Vec::new() }
         } else if let Some(document) = namesake.clone().filter(|it| now.text(it.root) == *text) {
             Start { part: 0, document, chars: Vec::new() }
         } else if let Some(basis) = self.tracer.of_new_file(&self.plan.parts[0].version, name, text)
@@ -347,18 +367,32 @@ impl Planner<'_> {
                 format!("another document has been called {name:?} since the export, so there are now two")
             }));
             self.plan.changed.push(name.clone());
-            self.plan.parts[0].files.push(PlannedFile { index, name: name.clone(), kept: None });
+            self.plan.parts[0].files.push(PlannedFile {
+                index,
+                name: name.clone(),
+                hash,
+                kept: None,
+            });
             self.plan.parts[0].edits.push(new_document(file.name, file.text)?);
             return Ok(());
         };
         let root = start.document.root;
         self.claims.add(name, Some(root))?;
+        if let Some(edits) = saved {
+            start.chars = repeats::after(self.dossier, edits, root, &start.chars);
+            let taken_in = &mut self.plan.parts[start.part].taken_in;
+            taken_in.extend(Some(edits).filter(|it| !taken_in.contains(it)));
+        }
         let Merge { rewrite, held, adopted, made_already, .. } = self.merge(&start, &file)?;
         let part = &mut self.plan.parts[start.part];
         part.taken_in.extend(insertions_of(self.dossier, &adopted));
-        part.files.push(PlannedFile { index, name: file.name.clone(), kept: Some((root, held)) });
+        part.files.push(PlannedFile {
+            index,
+            name: file.name.clone(),
+            hash,
+            kept: Some((root, held)),
+        });
         for mut chars in made_already {
-            let graph = self.dossier.graph();
             let is_colleagues = |&char: &Char| match now.shows(char) {
                 true => graph.author(graph.origin(char).0) != self.me,
                 false => {

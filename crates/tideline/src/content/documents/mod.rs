@@ -1,5 +1,6 @@
 //! Reading and changing text. Positions count Unicode code points.
 
+mod anchors;
 pub(crate) mod backlog;
 pub(crate) mod basis;
 pub(crate) mod folder;
@@ -7,6 +8,7 @@ mod folder_plan;
 mod merge;
 mod pictures;
 pub(crate) mod provenance;
+mod repeats;
 mod round_trips;
 mod undone;
 pub(crate) mod whole_texts;
@@ -25,6 +27,7 @@ use tideline_core::{
 };
 use utoipa::ToSchema;
 
+pub use self::anchors::Character;
 use crate::{Kind, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit};
 
 /// A document that is shown.
@@ -103,7 +106,8 @@ pub struct Edit {
     /// Where the stretch starts.
     pub at: u32,
     /// The character from which `at` counts, if not the first. Others' edits then cannot move the
-    /// stretch between reading the text and sending this.
+    /// stretch between reading the text and sending this, unless they come after that character. A deletion
+    /// is refused if that character is gone, or if it would take other words in place of its insertion's.
     pub from: Option<Character>,
     /// How long it is.
     #[serde(default)]
@@ -111,16 +115,6 @@ pub struct Edit {
     /// What takes its place.
     #[serde(default)]
     pub insert: String,
-}
-
-/// One character, wherever the text has moved it to.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Character {
-    /// The `name` that signing its insertion returned.
-    pub name: String,
-    /// How many characters of that insertion come before it.
-    pub offset: u32,
 }
 
 /// What an import did.
@@ -193,14 +187,14 @@ pub async fn edit(service: &Service, dossier: &str, request: Edit) -> Result<Sig
     if let Some(signed) = backlog::save(service, dossier, request.clone()).await? {
         return Ok(signed);
     }
-    let plan = move |dossier: &Dossier| {
-        let root = request.root(dossier);
-        Arc::unwrap_or_clone(request).plan(dossier, root)
-    };
-    service.plan_and_sign(dossier, plan, sign_edit).await
+    let sent = request.clone();
+    let plan = move |dossier: &Dossier| Edit::clone(&request).plan(dossier, request.root(dossier));
+    service
+        .plan_and_sign(dossier, plan, move |desk, plan| sign_edit(desk, plan, &sent.insert))
+        .await
 }
 
-fn sign_edit(desk: &mut Desk, plan: Option<Revision>) -> Result<Signed, Problem> {
+fn sign_edit(desk: &mut Desk, plan: Option<Revision>, text: &str) -> Result<Signed, Problem> {
     let Some(plan) = plan else {
         let hint = "give some text to insert, or a number of characters to delete";
         return Err(Kind::Invalid.because("the edit would change nothing", hint));
@@ -212,7 +206,9 @@ fn sign_edit(desk: &mut Desk, plan: Option<Revision>) -> Result<Signed, Problem>
     desk.sign(|author| author.revise(&[plan]).and_then(|()| author.restyle_moved_lines(first)))?;
     let graph = desk.dossier().graph();
     let op = graph.pieces(first..graph.end()).find(|it| !it.is_note()).map(|it| it.first());
-    Ok(desk.signed(op.unwrap_or(first)))
+    let mut signed = desk.signed(op.unwrap_or(first));
+    signed.name += &anchors::ending_of_name(desk.dossier(), first, text);
+    Ok(signed)
 }
 
 /// The documents that one import changes or makes, each with the name under which it was given.
@@ -242,22 +238,6 @@ fn new_document(name: String, text: String) -> Result<Revision, Problem> {
     Ok(Revision::Make { name, text })
 }
 
-impl Character {
-    /// The position `at` characters on from this one; if it is hidden, the place where it was.
-    fn position(&self, dossier: &Dossier, root: Char, at: u32) -> Result<u32, Problem> {
-        let graph = dossier.graph();
-        let char = graph
-            .locate(&lookup::name(&self.name)?)
-            .and_then(|op| graph.chars_of(op).nth(self.offset as usize))
-            .filter(|&char| char != root && dossier.root_of(char) == root);
-        let char = char.ok_or_else(|| {
-            Kind::NotFound.because("that character is not in this document", "leave out `from`")
-        })?;
-        let further = if dossier.now().shows(char) { at } else { 0 };
-        Ok(dossier.position_of(char).saturating_add(further))
-    }
-}
-
 impl Edit {
     /// Plans and signs it on the dossier's thread, unless that could be slow.
     fn save_now(&self, desk: &mut Desk) -> Result<Option<Signed>, Problem> {
@@ -268,7 +248,7 @@ impl Edit {
             return Ok(None);
         }
         let plan = self.clone().plan(desk.dossier(), root)?;
-        sign_edit(desk, plan).map(Some)
+        sign_edit(desk, plan, &self.insert).map(Some)
     }
 
     fn root(&self, dossier: &Dossier) -> Option<Char> {
@@ -288,7 +268,7 @@ impl Edit {
             }
             return new_document(document, insert).map(Some);
         };
-        let at = from.map_or(Ok(at), |from| from.position(dossier, root, at))?;
+        let at = from.map_or(Ok(at), |from| from.position(dossier, root, [at, delete]))?;
         let slots = at.saturating_add(1)..at.saturating_add(1 + insert.chars().count() as u32);
         let formats = dossier.formats_of_replacement(root, at..at.saturating_add(delete), slots);
         let changes = [Change { at, delete, insert }];

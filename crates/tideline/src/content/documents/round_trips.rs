@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{Op, graph::Graph};
 use tideline_store::{Records, record};
 
-use super::basis::{Basis, FolderVersion, locate_stretch};
+use super::{
+    basis::{Basis, FolderVersion, locate_stretch},
+    repeats::Attempt,
+};
 use crate::{Problem, Service};
 
 /// How many exports and imports are remembered. An import compares each changed file with them all.
@@ -27,6 +30,9 @@ pub(super) struct RoundTrips {
     signed: Vec<NamedStretch>,
     /// How many imports have begun and not been recorded, as when the program was killed during one.
     pub unfinished: u32,
+    /// What the latest of those set out to save.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attempts: Vec<Attempt>,
 }
 
 /// Some files of one version, as an import left them.
@@ -44,24 +50,28 @@ impl RoundTrips {
         serde_json::from_slice(&bytes).unwrap_or_default()
     }
 
-    /// Changes a dossier's record durably, and returns it as it was before.
+    /// Changes a dossier's record durably.
     pub async fn amend(
         service: &Service,
         dossier: &str,
         change: impl FnOnce(&mut Self) + Send + 'static,
-    ) -> Result<Self, Problem> {
+    ) -> Result<(), Problem> {
         let queue = service.queues.of(service.find(dossier).await?);
         let (records, _until_saved) =
             (service.records(dossier).await?, queue.planning.lock().await);
-        let save = move || {
-            let before = Self::load(&records);
-            let mut after = before.clone();
-            change(&mut after);
-            let bytes = serde_json::to_vec(&after).map_err(Problem::unexpected)?;
-            records.put(record::ROUND_TRIPS, &bytes)?;
-            Ok(before)
-        };
-        service.aside(save).await?
+        service.aside(move || Self::amend_in(&records, change)).await?
+    }
+
+    /// The same, for a caller who holds the dossier's lock for planning.
+    pub fn amend_in(records: &Records, change: impl FnOnce(&mut Self)) -> Result<(), Problem> {
+        let mut trips = Self::load(records);
+        change(&mut trips);
+        let bytes = serde_json::to_vec(&trips).map_err(Problem::unexpected)?;
+        Ok(records.put(record::ROUND_TRIPS, &bytes)?)
+    }
+
+    pub fn add_attempt(&mut self, attempt: Attempt) {
+        push_within(&mut self.attempts, attempt, REMEMBERED);
     }
 
     pub fn add_export(&mut self, version: FolderVersion) {
@@ -74,6 +84,7 @@ impl RoundTrips {
             push_within(&mut self.imports, import, REMEMBERED);
         }
         if let Some(signed) = signed {
+            self.attempts.retain(|it| it.signed != signed);
             push_within(&mut self.signed, signed, SIGNED_REMEMBERED);
         }
     }
