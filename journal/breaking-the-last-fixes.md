@@ -37,7 +37,7 @@ Asking for word beside a slow reading has the same blind spot. So since `b32632f
 | **Read everything while the user's own removal of an admin is not recorded as left** | Chosen. Nobody else waits longer. |
 
 The summary counts those acts, and the mailbox's record has the count at which a visit last found none to post. So the question needs no loaded dossier, and a crash leaves the doubt in place.
-Only the last option was built. It leaves a bystander exposed: someone whom the junior has removed, and who has the senior's act from her directly. That has an expected failure.
+Only the last option was built. It leaves a bystander exposed: someone whom the junior has removed, and who has the senior's act from her directly. That was [fixed later](bugs/word_for_the_removed_raises_no_alarm.md).
 By reading, it also does not help someone who is rightly removed and has yet to hear, or an admin whose act the hub has lost since it was left.
 
 ## A word twice running

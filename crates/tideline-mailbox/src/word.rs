@@ -3,8 +3,9 @@
 //! Every removal is left in an urgent post, which is what an unchanged alarm rests on. So the urgent parcels
 //! after the cursor are all that there is to hear. Nothing here moves the cursor or saves an alarm.
 //!
-//! That holds only for those whom a poster takes for members. An admin whom the user has removed may have removed
-//! her too, and colleagues believe him until her half is at the hub. Until then she trusts neither alarm nor word.
+//! Whoever is taken for removed is left notices of her own, which [count as urgent](Collect::word_for_outsiders) too,
+//! since she may be a member after all. But she may be told nothing. So while the user's removal of an admin, who may
+//! have removed her too, is not at the hub, she trusts neither alarm nor word.
 
 use tideline_core::{OpId, Role};
 use tideline_sync::{Disk, Millis, Replica};

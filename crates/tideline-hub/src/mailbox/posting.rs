@@ -11,7 +11,7 @@ use tideline_mailbox::{
 
 use super::{
     Caller, alarms, losses, shares,
-    shelter::{Claim, IS_LOOSE},
+    shelter::{Claim, IS_LOOSE, record_without_claim},
     slips, soundness,
 };
 use crate::limits;
@@ -25,6 +25,15 @@ pub(super) struct Post<'a> {
     pub now_s: u32,
 }
 
+/// Which of a post's parcels raise their recipients' alarms.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency<'a> {
+    /// All of them, and they claim shelter.
+    Removal,
+    /// Those in these places, if any.
+    WordIn(&'a [u32]),
+}
+
 impl Post<'_> {
     /// Stores keys, parcels and a slip. After a refusal the transaction must be rolled back.
     pub fn store(
@@ -32,7 +41,7 @@ impl Post<'_> {
         keys: &[WrappedKey],
         parcels: &[Parcel],
         slip: Option<&Parcel>,
-        is_urgent: bool,
+        urgency: Urgency,
         run: i64,
     ) -> Result<Result<(), Refusal>> {
         let Self { database, poster, capacity_bytes, now_s, .. } = *self;
@@ -45,7 +54,7 @@ impl Post<'_> {
             let bytes: usize = widths.iter().copied().map(shares::key_bytes).chain(parcels).sum();
             Claim::of(database, poster, bytes as u64, capacity_bytes, now_s)
         };
-        let claim = is_urgent.then_some(()).map(claim).transpose()?;
+        let claim = (urgency == Urgency::Removal).then_some(()).map(claim).transpose()?;
         // A removal must get in even if its poster is the one who holds most, or has used their quota.
         let is_sheltered = claim.as_ref().is_some_and(|it| it.is_sheltered);
         let spared = Some(poster.key).filter(|_| !is_sheltered);
@@ -55,7 +64,8 @@ impl Post<'_> {
         let (mailbox, mut serial) = self.open_mailbox(run)?;
         let (mut used_keys, mut rows, first) =
             (BTreeSet::new(), Vec::new(), serial.saturating_add(1));
-        for parcel in parcels {
+        let mut alarmed_keys = BTreeSet::new();
+        for (place, parcel) in (0..).zip(parcels) {
             let Some((key, key_bytes)) = self.key_of(mailbox, parcel, keys, &used_keys)? else {
                 return Ok(Err(Refusal::UnknownKey));
             };
@@ -80,6 +90,10 @@ impl Post<'_> {
                     body
                 ])?;
             rows.push(row);
+            if matches!(urgency, Urgency::WordIn(places) if places.contains(&place)) {
+                record_without_claim(database, poster.key, row)?;
+                alarmed_keys.insert(key);
+            }
         }
         if let Some(slip) = slip {
             let Some((key, key_bytes)) = self.key_of(mailbox, slip, keys, &used_keys)? else {
@@ -94,7 +108,10 @@ impl Post<'_> {
             .execute(params![serial, mailbox])?;
         if let Some(claim) = claim {
             claim.record(database, &rows)?;
-            alarms::raise(database, mailbox, poster.key, &used_keys)?;
+            alarmed_keys = used_keys;
+        }
+        if !alarmed_keys.is_empty() {
+            alarms::raise(database, mailbox, poster.key, &alarmed_keys)?;
         }
         if is_sheltered { Ok(Ok(())) } else { self.keep_within_quota(mailbox) }
     }

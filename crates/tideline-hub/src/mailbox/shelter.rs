@@ -72,13 +72,19 @@ impl Claim {
     }
 }
 
-/// The serial of someone's latest urgent parcel in a mailbox that is not sheltered, or 0.
+/// Has the parcel in this row listed as urgent, though it claims no bytes of the shelter.
+pub(super) fn record_without_claim(database: &Connection, poster: Key, row: i64) -> Result<()> {
+    let mut insert = database.prepare_cached("INSERT INTO urgent VALUES (?, ?, x'', 0, 0, 0)")?;
+    insert.execute(params![row, poster.0]).map(drop)
+}
+
+/// The serial of someone's latest parcel in a mailbox that claimed shelter and found none, or 0.
 pub(super) fn exposed(database: &Connection, mailbox: MailboxId, poster: Key) -> Result<Serial> {
     database
         .prepare_cached(
             "SELECT coalesce(max(serial), 0) FROM urgent CROSS JOIN parcels ON parcels.row = parcel
              CROSS JOIN mailboxes ON mailboxes.row = mailbox
-             WHERE poster = ? AND NOT is_sheltered AND id = ?",
+             WHERE poster = ? AND NOT is_sheltered AND urgent.bytes > 0 AND id = ?",
         )?
         .query_row(params![poster.0, mailbox.0], |row| row.get(0))
 }

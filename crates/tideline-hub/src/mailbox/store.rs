@@ -17,7 +17,12 @@ use tideline_core::Key;
 use tideline_mailbox::wire::{Alarms, Page, Refusal, Reply, Request};
 
 use super::{
-    Caller, alarms, ballast::Ballast, expiry, listing, part::Part, posting::Post, reader::Reader,
+    Caller, alarms,
+    ballast::Ballast,
+    expiry, listing,
+    part::Part,
+    posting::{Post, Urgency},
+    reader::Reader,
     shares, slots, soundness,
 };
 use crate::limits;
@@ -428,9 +433,13 @@ fn exchange(
                 && collect.yields
                 && !is_urgent
                 && listing::is_forestalled(database, *mailbox, collect, parcels)?;
+            let urgency = match is_urgent {
+                true => Urgency::Removal,
+                false => Urgency::WordIn(&collect.word_for_outsiders),
+            };
             if may_add
                 && !has_yielded
-                && let Err(refusal) = post.store(keys, parcels, slip.as_deref(), *is_urgent, run)?
+                && let Err(refusal) = post.store(keys, parcels, slip.as_deref(), urgency, run)?
             {
                 return Ok(Err(refusal));
             }

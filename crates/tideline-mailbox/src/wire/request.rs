@@ -69,6 +69,9 @@ pub struct Collect {
     /// Whether the post that comes with this is of work which colleagues may be leaving too. It is then not stored
     /// if those `posters` have left half as many bytes after the cursor.
     pub yields: bool,
+    /// The places, in the post that comes with this, of the notices for those whom the caller takes for removed. They
+    /// may be members after all, so those parcels raise their alarms and are listed as urgent. They get no shelter.
+    pub word_for_outsiders: Vec<u32>,
 }
 
 /// Names the place where the two parties to an invitation leave notes. Only they can work it out.
@@ -144,6 +147,7 @@ impl Request {
                 out.put_byte(collect.is_urgent_only.into());
                 out.put_option(collect.body_bytes, |bytes, out| out.put_number(bytes));
                 out.put(&[collect.is_peek, collect.is_all_or_none, collect.yields].map(u8::from));
+                out.put_list(&collect.word_for_outsiders, |&place, out| out.put_number(place));
             }
             Self::Slot { slot, note } => {
                 out.put_byte(2);
@@ -183,6 +187,11 @@ impl Request {
                     is_peek: from.flag()?,
                     is_all_or_none: from.flag()?,
                     yields: from.flag()?,
+                    word_for_outsiders: from.list(
+                        limits::POST_PARCELS,
+                        "a post",
+                        Reader::number,
+                    )?,
                 },
             },
             1 => Self::Fetch {

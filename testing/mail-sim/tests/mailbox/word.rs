@@ -1,6 +1,7 @@
 //! What a laptop may conclude from the urgent parcels alone.
 
 use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tideline_core::{Author, Deed, OpId, Role};
 use tideline_hub::Store;
 use tideline_mail_sim::{Lie, Office, junk, key, seed};
@@ -185,7 +186,6 @@ fn a_removal_of_an_editor_that_is_yet_to_be_left_casts_no_doubt_on_word() -> Res
 
 /// Dee has Ann's removal of Ben from Ann herself. Cy has only Ben's of Dee.
 #[test]
-#[should_panic(expected = "Dee's gate has opened to Mal")] // Known bug.
 fn a_bystander_whom_colleagues_take_for_removed_hears_their_removals_before_her_gate_opens() {
     let story = || {
         let (admin, editor) = (Role::Admin, Role::Editor);
@@ -203,4 +203,75 @@ fn a_bystander_whom_colleagues_take_for_removed_hears_their_removals_before_her_
         anyhow::Ok(is_open)
     };
     assert!(!story().expect("the story is played"), "Dee's gate has opened to Mal");
+}
+
+/// Nobody holds a removal of an admin here. Dee has been let back in, and Cy has not heard.
+#[test]
+fn someone_who_is_let_back_in_unbeknown_to_colleagues_hears_their_removals_by_word() -> Result<()> {
+    let people = [("cy", Role::Admin), ("dee", Role::Editor), ("mal", Role::Editor)];
+    let mut office = Office::with(&people, 0)?;
+    office.visits(&["ann", "dee"])?;
+    office.remove("cy", "mal")?;
+    office.remove("ann", "dee")?;
+    office.visits(&["ann", "cy"])?;
+    let back = Deed::Grant(key("dee"), Role::Editor);
+    office.person("ann")?.laptop.sign(0, |author| author.deed(&back).map(drop))?;
+    office.hand_over("ann", "dee")?;
+    assert!(office.serves("dee", "dee") && office.serves("dee", "mal"));
+
+    let is_open = hears_all(&mut office, "dee")? && office.serves("dee", "mal");
+    office.visits(&["dee"])?;
+    assert!(!office.serves("dee", "mal"), "the hub does not have that removal for her");
+    assert!(!is_open, "Dee's gate has opened to Mal");
+    Ok(())
+}
+
+/// Admins duel, newcomers come, visits break off and the hub loses parcels. `SEEDS` plays more stories.
+#[test]
+fn once_word_has_opened_a_gate_a_whole_visit_removes_nobody_more() -> Result<()> {
+    let seeds = std::env::var("SEEDS").map_or(Ok(40), |it| it.parse())?;
+    (0..seeds).try_for_each(|seed| play_disputes(seed).with_context(|| format!("seed {seed}")))
+}
+
+fn play_disputes(seed: u64) -> Result<()> {
+    let (admin, editor, mut random) = (Role::Admin, Role::Editor, StdRng::seed_from_u64(seed));
+    let people = [("ben", admin), ("cy", admin), ("dee", editor), ("mal", editor)];
+    let mut office = Office::with(&people, seed)?;
+    for step in 0..45 {
+        let names = office.names();
+        let [name, other] = [(); 2].map(|()| names[random.random_range(0..names.len())]);
+        let may_meet = other != name && office.serves(name, other);
+        // Many of these are refused, as when someone who is no admin tries to remove anyone.
+        match random.random_range(0..100) {
+            0..6 => _ = office.make(name, Visit::new(Duty::All), random.random_range(0..2)),
+            6..9 if may_meet => _ = office.tell(name, other),
+            9..15 => _ = office.write(name, "An edit. "),
+            15..55 => {
+                let mut served = Vec::new();
+                if hears_all_by(&mut office, name, Bookmark::ask_for_all_word)? {
+                    served.extend(names.iter().copied().filter(|it| office.serves(name, it)));
+                }
+                office.volunteers = random.random();
+                _ = office.visit(name);
+                served.retain(|it| !office.serves(name, it));
+                anyhow::ensure!(served.is_empty(), "at step {step}, {name} has served {served:?}");
+            }
+            55..70 if other != name => _ = office.remove(name, other),
+            70..80 => {
+                let role = if random.random() { admin } else { editor };
+                if let Some(new) = ["eve", "fay", "gus"].into_iter().find(|it| !names.contains(it))
+                    && office.invite(name, new, role).is_ok()
+                    && random.random_ratio(2, 3)
+                {
+                    _ = office.hand_over(name, new);
+                }
+            }
+            80..90 if may_meet => _ = office.hand_over(name, other),
+            90..94 => office.restart(name)?,
+            94..96 => office.hub.store = Store::open(None, u64::MAX)?,
+            96..99 => office.days_pass(20),
+            _ => {}
+        }
+    }
+    Ok(())
 }
