@@ -159,7 +159,7 @@ impl Peer {
     }
 
     /// Sends a request to a member, who is dialled if need be. It names an exhibit, which may be news to
-    /// someone whose removal waits at a hub.
+    /// someone whose removal waits at a hub, or has been forgotten here.
     pub(super) async fn ask_about_exhibits(
         &self,
         dossier: OpId,
@@ -168,12 +168,12 @@ impl Peer {
     ) -> Option<Asked> {
         let _counted = self.count_stream(key);
         let (link, clearance) = tokio::join!(self.connect(key, None), self.clear(dossier));
-        let is_member = self.state().summary(dossier).is_some_and(|it| it.is_member(key));
-        let link = link.ok().filter(|_| clearance.is_some() && is_member)?;
+        let (link, clearance) = (link.ok()?, clearance?);
         let asking = async {
             let (mut sender, mut receiver) = link.connection.open_stream().await.ok()?;
             let motion = Motion::default();
             receiver.report_to(&motion);
+            clearance.lets_exhibits_reach(self, key).then_some(())?;
             sender.send(wire::header(dossier)).await.ok()?;
             sender.send(request.encode()).await.ok()?;
             Some(Asked { sender, receiver, motion, link: link.clone(), _counted })

@@ -45,6 +45,7 @@ impl Upload {
         let frame = timeout(limits::HELLO_PATIENCE, receiver.receive(REQUEST_BYTES)).await;
         match Request::decode(&frame.ok()?.ok()??).ok()? {
             Request::Holds(asked) => {
+                let clearance = self.clear(self.dossier).await?;
                 let (peer, dossier) = (self.peer.clone(), self.dossier);
                 if !peer.predecessors(dossier).is_empty() {
                     self.inherit_listed(&asked).await?;
@@ -53,7 +54,7 @@ impl Upload {
                     asked.iter().for_each(|&id| peer.look_for_own(dossier, id));
                     Ok(asked.iter().map(|&id| holding(&peer, dossier, id) as u8).collect())
                 };
-                sender.send(on_disk::<Vec<u8>>(look).await.ok()?).await.ok()
+                self.send(clearance, on_disk(look).await.ok()?, &mut sender).await
             }
             Request::Freed { blob, holders } => {
                 self.peer.note_freeing(self.dossier, self.remote, blob, holders).await;
