@@ -415,6 +415,8 @@ pub const MAIL_JOIN_DELAY: Duration = Duration::from_millis(700);
 pub const INVITATION_PATIENCE: Duration = Duration::from_secs(10);
 /// How much longer they wait for the others, once one has answered without a decision.
 pub const INVITATION_GRACE: Duration = Duration::from_millis(500);
+/// How long an admin waits for hubs that give no sign of life, however many links she has made.
+pub const INVITATION_HUB_SILENCE: Duration = Duration::from_secs(8);
 /// How often an admin's peer collects requests from the hubs, and leaves its answers there.
 pub const INVITATION_ROUND: Duration = Duration::from_secs(60);
 

@@ -75,10 +75,10 @@ export function JoinRequests({ dossier }: Within) {
   const turningDown = useAction();
   const turnDown = (request: () => Promise<unknown>) =>
     turningDown.run(() => request().then(() => setRound((round) => round + 1)));
-  const withdraw = (name: string) => (
+  const withdraw = (name: string, key?: string) => (
     <button
       aria-label={`Withdraw the link for ${name}`}
-      onClick={() => turnDown(() => dossier.post("withdraw", { name }))}
+      onClick={() => turnDown(() => dossier.post("withdraw", { name, key }))}
     >
       Withdraw the link
     </button>
@@ -98,7 +98,7 @@ export function JoinRequests({ dossier }: Within) {
             <button onClick={() => turnDown(() => dossier.post("refuse", { key: request.key }))}>
               Refuse
             </button>
-            {withdraw(request.name)}
+            {withdraw(request.name, request.key)}
           </div>
         </div>
       ))}

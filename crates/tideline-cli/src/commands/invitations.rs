@@ -96,9 +96,15 @@ impl Context {
     }
 
     pub async fn withdraw(&self, dossier: &str, name: String) -> Outcome {
-        let done = self.client.post(&within(dossier, "withdraw"), &Withdraw { name }).await?;
-        self.console.report(&done, |TurnedDown { links }| {
-            vec![format!("Withdrew {}. Nobody can join with that now.", api::count(*links, "link"))]
+        let done =
+            self.client.post(&within(dossier, "withdraw"), &Withdraw { name, key: None }).await?;
+        self.console.report(&done, |TurnedDown { links, spared }| {
+            let links = api::count(*links, "link");
+            let mut lines = vec![format!("Withdrew {links}. Nobody can join with that now.")];
+            let waits =
+                "Someone waits with another link of that name. To turn them away, run this again.";
+            lines.extend(spared.map(|_| waits.into()));
+            lines
         })
     }
 

@@ -26,6 +26,19 @@ use crate::{
     peer::unix_seconds,
 };
 
+/// What has become of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkState {
+    /// It can still let someone in.
+    Open,
+    /// It was used for this key.
+    Used(Key),
+    /// The user has taken it back.
+    Withdrawn,
+    /// It may have been used since a backup that was restored, and a link works once.
+    Void,
+}
+
 /// An invitation that has not expired.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Invitation {
@@ -37,11 +50,10 @@ pub struct Invitation {
     pub name: String,
     /// Who has asked to join with it. If there are several, the link has been passed on or stolen.
     pub requests: Vec<Key>,
-    /// The one of them for whom it was used. It is the user if it is withdrawn, or restoring a backup has voided it.
-    pub approved: Option<Key>,
     /// Those of them whom the user has refused, the latest last.
     pub refused: Vec<Key>,
-    is_withdrawn: bool,
+    /// What has become of it.
+    pub state: LinkState,
     /// The hubs that its link names. None is known of a link that an earlier build made.
     pub hubs: Vec<Hub>,
     /// Whether a hub has listed as many notes for it as it ever does.
@@ -51,25 +63,34 @@ pub struct Invitation {
 }
 
 impl Invitation {
-    fn encode(&self, out: &mut Vec<u8>) {
+    /// One that is withdrawn or void is stored as if it were used for its maker, `me`.
+    fn encode(&self, me: Key, out: &mut Vec<u8>) {
         out.put(&self.dossier.0);
         out.put_byte(self.role as u8);
         out.put_bytes(self.name.as_bytes());
         out.put_list(&self.requests, |key, out| out.put(&key.0));
-        out.put_option(self.approved, |key, out| out.put(&key.0));
+        let user = match self.state {
+            LinkState::Open => None,
+            LinkState::Used(key) => Some(key),
+            LinkState::Withdrawn | LinkState::Void => Some(me),
+        };
+        out.put_option(user, |key, out| out.put(&key.0));
         out.put_number(self.expires_at_s);
         out.put(&self.secret);
     }
 
-    fn decode(from: &mut Reader) -> Result<Self, Malformed> {
+    fn decode(me: Key, from: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self {
             dossier: OpId::decode(from)?,
             role: *Role::ALL.get(usize::from(from.byte()?)).ok_or(Malformed::Unknown("role"))?,
             name: from.text(NAME_BYTES, "a name")?.into(),
             requests: from.list(SLOT_NOTES, "the requests", Key::decode)?,
-            approved: from.option(Key::decode)?,
+            state: match from.option(Key::decode)? {
+                None => LinkState::Open,
+                Some(key) if key == me => LinkState::Void,
+                Some(key) => LinkState::Used(key),
+            },
             refused: Vec::new(),
-            is_withdrawn: false,
             hubs: Vec::new(),
             has_filled_slot: false,
             expires_at_s: from.number()?,
@@ -91,12 +112,19 @@ impl Invitation {
     /// Appends what the user has turned down. That follows the rest of every invitation.
     fn encode_refusals(&self, out: &mut Vec<u8>) {
         out.put_list(&self.refused, |key, out| out.put(&key.0));
-        out.put_byte(self.is_withdrawn.into());
+        out.put_byte((self.state == LinkState::Withdrawn).into());
     }
 
     fn decode_refusals(&mut self, from: &mut Reader) {
         self.refused = from.list(SLOT_NOTES, "the refusals", Key::decode).unwrap_or_default();
-        self.is_withdrawn = from.flag().unwrap_or_default();
+        if from.flag().unwrap_or_default() {
+            self.state = LinkState::Withdrawn;
+        }
+    }
+
+    /// Whether it can still let someone in.
+    pub fn is_open(&self) -> bool {
+        self.state == LinkState::Open
     }
 
     /// Those who have asked, and have not been refused.
@@ -110,7 +138,9 @@ impl Invitation {
     }
 
     fn hear(&mut self, note: Note) {
-        let has_room = self.approved.is_none() && self.requests.len() < SLOT_NOTES;
+        // Whoever was approved after the backup that voided it is a member, and must be answered.
+        let is_heard = matches!(self.state, LinkState::Open | LinkState::Void);
+        let has_room = is_heard && self.requests.len() < SLOT_NOTES;
         if has_room && note.answer.is_none() && !self.requests.contains(&note.author) {
             self.requests.push(note.author);
         }
@@ -143,9 +173,8 @@ impl Peer {
             role,
             name,
             requests: Vec::new(),
-            approved: None,
             refused: Vec::new(),
-            is_withdrawn: false,
+            state: LinkState::Open,
             hubs: ticket.hubs.clone(),
             has_filled_slot: false,
             expires_at_s,
@@ -166,7 +195,8 @@ impl Peer {
     pub fn has_open_invitation(&self, dossier: OpId) -> bool {
         let saved =
             self.home().records().get(record::INVITATIONS).ok().flatten().unwrap_or_default();
-        let all = Reader::new(&saved).list(usize::MAX, "invitations", Invitation::decode);
+        let decode = |from: &mut Reader| Invitation::decode(self.key(), from);
+        let all = Reader::new(&saved).list(usize::MAX, "invitations", decode);
         let is_open = |it: &Invitation| it.dossier == dossier && unix_seconds() < it.expires_at_s;
         all.is_ok_and(|all| all.iter().any(is_open))
     }
@@ -177,20 +207,35 @@ impl Peer {
         let secret = invitation.secret;
         let claim = move |all: &mut Vec<Invitation>| {
             let found = all.iter_mut().find(|invitation| invitation.secret == secret);
-            found.is_some_and(|it| {
-                !it.refused.contains(&who) && *it.approved.get_or_insert(who) == who
-            })
+            let is_free = |it: &&mut Invitation| {
+                !it.refused.contains(&who) && (it.is_open() || it.state == LinkState::Used(who))
+            };
+            found.filter(is_free).map(|it| it.state = LinkState::Used(who)).is_some()
         };
         self.revise_invitations(claim).await
     }
 
-    /// Takes back the unused links to a dossier that were made for `name`, and says how many there were.
-    pub async fn withdraw_invitations(&self, dossier: OpId, name: String) -> Result<usize, Error> {
-        let me = self.key();
+    /// Takes back open links to a dossier that were made for `name`: those with which `asker` waits, or else those
+    /// with which nobody does. Only if there are none of those does it turn away whoever waits.
+    /// Says how many it took back, and how many are left.
+    pub async fn withdraw_invitations(
+        &self,
+        dossier: OpId,
+        name: String,
+        asker: Option<Key>,
+    ) -> Result<(usize, usize), Error> {
         let withdraw = move |all: &mut Vec<Invitation>| {
             let named = all.iter_mut().filter(|it| it.dossier == dossier && it.name == name);
-            let unused = named.filter(|it| it.approved.is_none());
-            unused.map(|it| (it.approved, it.is_withdrawn) = (Some(me), true)).count()
+            let open = Vec::from_iter(named.filter(|it| it.is_open()));
+            let is_spare = |it: &Invitation| it.askers().next().is_none();
+            let has_spare = open.iter().any(|it| is_spare(it));
+            let (mut meant, left): (Vec<_>, Vec<_>) =
+                open.into_iter().partition(|it| match asker {
+                    Some(asker) => it.askers().any(|it| it == asker),
+                    None => is_spare(it) || !has_spare,
+                });
+            meant.iter_mut().for_each(|it| it.state = LinkState::Withdrawn);
+            (meant.len(), left.len())
         };
         self.revise_invitations(withdraw).await
     }
@@ -198,7 +243,7 @@ impl Peer {
     /// Refuses the requests of `who` to join a dossier, and says how many there were.
     pub async fn refuse_requests(&self, dossier: OpId, who: Key) -> Result<usize, Error> {
         let refuse = move |all: &mut Vec<Invitation>| {
-            let unused = all.iter_mut().filter(|it| it.dossier == dossier && it.approved.is_none());
+            let unused = all.iter_mut().filter(|it| it.dossier == dossier && it.is_open());
             let asked = unused.filter(|it| it.askers().any(|asker| asker == who));
             asked.map(|it| it.refused.push(who)).count()
         };
@@ -225,7 +270,7 @@ impl Peer {
         let heard = self.leave_answer(&hubs, secret, answer).await;
         let is_named = |hub: &Hub| invitation.hubs.is_empty() || invitation.hubs.contains(hub);
         let is_unheard = |hub: &&Hub| {
-            invitation.approved.is_none()
+            invitation.is_open()
                 && hub.key().is_some()
                 && is_named(hub)
                 && heard.iter().all(|it| it.hub.as_ref() != Some(hub))
@@ -242,7 +287,7 @@ impl Peer {
         };
         let revised = self.revise_invitations(hear).await?;
         let latest = revised.and_then(|it| self.answer(&it, &it.requests));
-        if latest != answer {
+        if latest != answer && !checked.has_failed {
             self.leave_answer(&hubs, secret, latest).await;
         }
         Ok(checked)
@@ -265,19 +310,24 @@ impl Peer {
     /// What to tell `askers`. A member among them needs no approval: they may have been granted a
     /// role in another way, or be back with an empty disk.
     fn answer(&self, invitation: &Invitation, askers: &[Key]) -> Option<Answer> {
-        if invitation.is_withdrawn {
-            return Some(Answer::Cancelled);
-        }
         let summary = self.state().summary(invitation.dossier);
         let is_member = |key: &&Key| summary.as_ref().is_some_and(|it| it.members.contains(key));
         let is_powerless =
             summary.as_ref().is_some_and(|it| it.complete && it.role < Some(Role::Admin));
-        // An approval can fall with the admin who gave it.
-        let approved = invitation.approved.filter(|key| !is_powerless || is_member(&key));
-        match approved.or_else(|| askers.iter().rfind(is_member).copied()) {
-            Some(member) => Some(Answer::Admitted { member, is_used: approved.is_some() }),
-            None if is_powerless => Some(Answer::Withdrawn),
-            None => invitation
+        let member = askers.iter().rfind(is_member).copied();
+        match (invitation.state, member) {
+            // An approval can fall with the admin who gave it.
+            (LinkState::Used(key), _)
+                if (!is_powerless || is_member(&&key))
+                    && (member.is_none() || askers.contains(&key)) =>
+            {
+                Some(Answer::Admitted { member: key, is_used: true })
+            }
+            (_, Some(member)) => Some(Answer::Admitted { member, is_used: !invitation.is_open() }),
+            (LinkState::Withdrawn, None) => Some(Answer::Cancelled),
+            _ if is_powerless => Some(Answer::Withdrawn),
+            (LinkState::Void, None) => Some(Answer::Cancelled),
+            _ => invitation
                 .refused
                 .iter()
                 .rfind(|it| askers.contains(it))
@@ -287,7 +337,8 @@ impl Peer {
     }
 
     /// Leaves an answer at the hubs, if there is one. It gives the notes at each hub that was reached.
-    /// Once one has been, the others have only a while.
+    /// Once one has been, the others have only a while. The links of a dossier take turns to dial, so each
+    /// gives up as soon as every hub has been silent for as long as one dial.
     async fn leave_answer(
         &self,
         hubs: &[Hub],
@@ -297,10 +348,16 @@ impl Peer {
         let note = answer.map(|_| Note::sign(self.signer(), &secret, answer));
         let mut exchanges = self.exchange_notes(hubs, secret, &note.unwrap_or_default());
         let (mut heard, began) = (Vec::<Shown>::new(), std::time::Instant::now());
-        while heard.is_empty()
-            && let Some(notes) = exchanges.join_next().await
-        {
-            heard.extend(notes.ok().flatten());
+        let patience = limits::INVITATION_HUB_SILENCE;
+        while heard.is_empty() && (began.elapsed() < patience || !self.are_silent(hubs, patience)) {
+            match timeout(limits::INVITATION_GRACE, exchanges.join_next()).await {
+                Ok(Some(notes)) => heard.extend(notes.ok().flatten()),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        if heard.is_empty() {
+            return heard;
         }
         let stragglers = async {
             loop {
@@ -328,8 +385,8 @@ impl Peer {
             let records = peer.home().records();
             let saved = records.get(record::INVITATIONS)?.unwrap_or_default();
             let from = &mut Reader::new(&saved);
-            let mut before =
-                from.list(usize::MAX, "invitations", Invitation::decode).unwrap_or_default();
+            let decode = |from: &mut Reader| Invitation::decode(peer.key(), from);
+            let mut before = from.list(usize::MAX, "invitations", decode).unwrap_or_default();
             let (mut serial, anchored) = (from.number().unwrap_or(0), records.anchored_serial());
             before.iter_mut().for_each(|it| it.decode_rest(from));
             before.iter_mut().for_each(|it| it.decode_refusals(from));
@@ -337,13 +394,13 @@ impl Peer {
             invitations.retain(|invitation| unix_seconds() < invitation.expires_at_s);
             let provenance = records.provenance();
             if provenance == Provenance::Copied || serial < anchored {
-                // Any of them may have been used since the backup was taken, and a link works once.
-                invitations.iter_mut().for_each(|it| _ = it.approved.get_or_insert(peer.key()));
+                let open = invitations.iter_mut().filter(|it| it.is_open());
+                open.for_each(|it| it.state = LinkState::Void);
             }
             let outcome = change(&mut invitations);
             if invitations != before {
                 let mut bytes = Vec::new();
-                bytes.put_list(&invitations, Invitation::encode);
+                bytes.put_list(&invitations, |it, out| it.encode(peer.key(), out));
                 serial = serial.max(anchored).saturating_add(1);
                 bytes.put_number(serial);
                 invitations.iter().for_each(|it| it.encode_rest(&mut bytes));

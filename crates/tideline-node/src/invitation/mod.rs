@@ -13,5 +13,5 @@ mod note;
 
 pub use invitee::Decision;
 pub(crate) use inviter::tend_invitations;
-pub use inviter::{Checked, Invitation};
+pub use inviter::{Checked, Invitation, LinkState};
 pub use link::Link;

@@ -46,6 +46,11 @@ impl Peer {
         }
     }
 
+    /// Whether each of these hubs that has mailboxes has been dialled in vain for so long.
+    pub(crate) fn are_silent(&self, hubs: &[Hub], span: Duration) -> bool {
+        hubs.iter().filter(|hub| hub.key().is_some()).all(|hub| self.is_silent(hub, span))
+    }
+
     fn is_silent(&self, hub: &Hub, span: Duration) -> bool {
         self.state().mail.silent_since(hub).is_some_and(|since| since.elapsed() >= span)
     }

@@ -67,7 +67,7 @@ pub(super) async fn outside_notes(
     if service.peer.has_open_invitation(id) {
         let invitations = service.peer.invitations(id).await.unwrap_or_default();
         let is_asking = |key| !summary.is_member(key);
-        let waiting = invitations.iter().filter(|it| it.approved.is_none());
+        let waiting = invitations.iter().filter(|it| it.is_open());
         let names = waiting.filter(|it| it.askers().any(is_asking)).map(|it| &it.name);
         let names = Vec::from_iter(names);
         if !names.is_empty() {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Inheritance, Key, OpId, Setting, rule::Standing};
-use tideline_node::{Checked, HUBS, Hub, Invitation};
+use tideline_node::{Checked, HUBS, Hub, Invitation, LinkState};
 use utoipa::ToSchema;
 
 use super::{
@@ -111,8 +111,7 @@ pub async fn requests(service: &Service, dossier: &str) -> Result<JoinRequests, 
     let standing = |key| copy.permissions().roster.standing(key);
     let (waiting, inheritance) = (waiting(&invitations, standing), service.inheritance(id).await?);
     let describe = |(it, key)| JoinRequest::of(it, key, &copy, inheritance.as_ref());
-    let unanswered =
-        invitations.iter().filter(|it| it.askers().next().is_none() && it.approved.is_none());
+    let unanswered = invitations.iter().filter(|it| it.askers().next().is_none() && it.is_open());
     // A link that junk has crowded may have no request on which to say so.
     let hidden = unanswered.clone().filter(|it| it.is_crowded()).map(|Invitation { name, .. }| {
         format!("The link for {name} is so crowded that a request may be left out, so make a new one.")
@@ -269,9 +268,10 @@ fn waiting(
     standing: impl Fn(Key) -> Option<Standing>,
 ) -> impl Iterator<Item = (&Invitation, Key)> {
     let requests = invitations.iter().flat_map(|it| it.askers().map(move |key| (it, key)));
-    requests.filter(move |&(invitation, key)| match invitation.approved {
-        None => !matches!(standing(key), Some(Standing::Member(_))),
-        Some(approved) => approved == key && standing(key).is_none(),
+    requests.filter(move |&(invitation, key)| match invitation.state {
+        LinkState::Open => !matches!(standing(key), Some(Standing::Member(_))),
+        LinkState::Used(approved) => approved == key && standing(key).is_none(),
+        LinkState::Withdrawn | LinkState::Void => false,
     })
 }
 
@@ -282,8 +282,7 @@ impl Service {
 
     /// The names on the links to a dossier that have yet to let anyone in.
     pub(crate) async fn invitees(&self, dossier: OpId) -> Result<Vec<String>, Problem> {
-        let open =
-            self.peer.invitations(dossier).await?.into_iter().filter(|it| it.approved.is_none());
+        let open = self.peer.invitations(dossier).await?.into_iter().filter(|it| it.is_open());
         Ok(open.map(|it| it.name).collect())
     }
 
@@ -312,7 +311,7 @@ impl Service {
     /// The user's grant to a member for whom an invitation was used, if there is one.
     async fn earlier_approval(&self, dossier: &str, who: Key) -> Result<Option<Acted>, Problem> {
         let invitations = self.peer.invitations(self.find(dossier).await?).await?;
-        if invitations.iter().all(|it| it.approved != Some(who)) {
+        if invitations.iter().all(|it| it.state != LinkState::Used(who)) {
             return Ok(None);
         }
         self.with(dossier, move |desk| {

@@ -7,12 +7,15 @@ use utoipa::ToSchema;
 
 use crate::{Kind, Problem, Service, lookup};
 
-/// Takes back the unused links that were made for someone.
+/// Takes back the unused links that were made for someone. One with which somebody waits is spared while there are others.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Withdraw {
     /// The name on them.
     pub name: String,
+    /// Take back instead those with which this key waits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
 }
 
 /// Turns down a key that has asked to join. Its link stays good for another.
@@ -28,17 +31,23 @@ pub struct Refuse {
 pub struct TurnedDown {
     /// How many links it concerns.
     pub links: usize,
+    /// How many other links with that name are still good, after a withdrawal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spared: Option<usize>,
 }
 
 /// Makes links useless, and tells whoever waits with one.
 pub async fn withdraw(
     service: &Service,
     dossier: &str,
-    Withdraw { name }: Withdraw,
+    Withdraw { name, key }: Withdraw,
 ) -> Result<TurnedDown, Problem> {
     let id = service.find(dossier).await?;
     let cause = format!("this computer has made no link for {name:?} that is still unused");
-    announce(service, id, service.peer.withdraw_invitations(id, name).await?, cause).await
+    let asker = key.as_deref().map(lookup::key).transpose()?;
+    let (links, spared) = service.peer.withdraw_invitations(id, name, asker).await?;
+    let spared = Some(spared).filter(|&it| it > 0);
+    Ok(TurnedDown { spared, ..announce(service, id, links, cause).await? })
 }
 
 /// Takes a request off the list for good, and tells whoever made it.
@@ -64,5 +73,5 @@ async fn announce(
     }
     // It holds whether or not a hub hears of it, and a running peer tries again.
     _ = service.check_invitations(id).await;
-    Ok(TurnedDown { links })
+    Ok(TurnedDown { links, spared: None })
 }
