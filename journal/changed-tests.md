@@ -712,3 +712,6 @@ The checker keeps one new clause, which only adds to it: what a struck key signs
 ## Exports and kept typing
 
 `lost/export_overwrites_a_file_that_is_saved_meanwhile` is played as before, and then again with every file out of date, since an export now passes over a current one. It also checks the text that the spared file gives on import.
+## Evidence is no longer half a copy
+
+`soundness::read_half_copy` gave a member half a first copy by relabelling a whole bundle as `Extent::Part`. That extent now means evidence, so it uses `Extent::Rest`. Its callers' checks are unchanged.

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::{
     ChangeHubs, Kind, Problem, Role, Service, card_text::CardText, fingerprint::fingerprint,
-    history::extract::is_extract, lookup, permissions::admission::Entrant, service::random_bytes,
+    lookup, permissions::admission::Entrant, service::random_bytes,
 };
 
 /// Whose peer this is.
@@ -191,14 +191,13 @@ impl Service {
     pub(crate) fn describe_summary(&self, summary: tideline_node::Summary) -> Summary {
         Summary {
             id: summary.id.to_string(),
+            extract: self.peer.is_evidence(&summary),
             name: summary.title,
             moved_to: summary.moved_to.map(|id| id.to_string()),
             role: summary.role.map(Role::from),
             operations: summary.operations,
             members: summary.members.len() as u32,
             complete: summary.complete,
-            extract: !summary.complete
-                && is_extract(&self.peer.home().dossier_records(&summary.id.0), summary.operations),
             damaged: summary.damaged,
             unreadable: None,
         }

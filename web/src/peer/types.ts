@@ -3387,7 +3387,7 @@ export interface components {
          * @description How much of a history a bundle says that it holds. This is its maker's word, and is not signed.
          * @enum {string}
          */
-        Extent: "whole" | "after_loss" | "damaged" | "part" | "behind" | "half" | "stopped" | "moved";
+        Extent: "whole" | "after_loss" | "damaged" | "part" | "behind" | "half" | "stopped" | "moved" | "rest";
         /** @enum {string} */
         Fate: "same" | "added" | "removed";
         /** @description The acts on either side of the moment that a removal reaches back to, newest first. */
@@ -5463,6 +5463,8 @@ export interface components {
         TurnedDown: {
             /** @description How many links it concerns. */
             links: number;
+            /** @description How many other links with that name are still good, after a withdrawal. */
+            spared?: number | null;
         };
         /** @description One keystroke or command. */
         Typed: {
@@ -5676,8 +5678,10 @@ export interface components {
             /** @description Its key. */
             key: string;
         };
-        /** @description Takes back the unused links that were made for someone. */
+        /** @description Takes back the unused links that were made for someone. One with which somebody waits is spared while there are others. */
         Withdraw: {
+            /** @description Take back instead those with which this key waits. */
+            key?: string | null;
             /** @description The name on them. */
             name: string;
         };

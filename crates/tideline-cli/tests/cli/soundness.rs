@@ -121,7 +121,7 @@ fn a_copy_that_lacks_a_removal_puts_nothing_new_in_a_bundle() -> Result<()> {
 pub fn read_half_copy(sandbox: &Sandbox, from: &Laptop, to: &Laptop) -> Result<()> {
     from.run("bundle write d whole")?;
     let whole = std::fs::read(sandbox.path().join("whole"))?;
-    let part = Bundle { extent: Extent::Part, ..Bundle::decode(&whole)? };
+    let part = Bundle { extent: Extent::Rest, ..Bundle::decode(&whole)? };
     std::fs::write(sandbox.path().join("part"), part.encode())?;
     to.run("bundle read part").map(drop)
 }

@@ -115,3 +115,19 @@ fn a_password_that_cannot_be_left_out_is_given_only_on_request() -> Result<()> {
     ann.run(&format!("hubs d --remove {HUB} --add http://127.0.0.1:9/"))?;
     evidence("").map(drop)
 }
+
+/// A version may list someone of whose removal its author had word.
+#[test]
+fn a_copy_that_was_made_from_evidence_serves_nobody() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, mut sam) = (founder(&sandbox)?, Laptop::new(&sandbox, "Sam")?);
+    let mal = colleague(&sandbox, &ann, "Mal", "editor")?;
+    ann.run("edit d notes --at 0 --insert Secret")?;
+    write_withheld(&sandbox, &ann, Extent::Part)?;
+    sam.run("bundle read evidence")?;
+    sam.up()?;
+    mal.sync("d", &sam).expect_err("Sam's copy is only for reading");
+    assert!(sam.run("cat d notes")?.contains("Secret"));
+    assert!(!mal.run("cat d notes")?.contains("Secret"));
+    Ok(())
+}

@@ -100,6 +100,7 @@ impl OpenDossier {
     }
 
     pub(crate) fn forget_incompleteness(&self) -> Result<(), tideline_store::Error> {
+        self.records().remove(record::EXTRACT)?;
         self.peer.home().set_partial(&self.dossier().id().0, self.is_half_copy)?;
         self.records().remove(record::INCOMPLETE)
     }

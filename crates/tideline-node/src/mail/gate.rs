@@ -52,6 +52,10 @@ impl Clearance {
         opening: Opening,
         round_trip: Millis,
     ) {
+        // The copy may have been set apart since it was cleared.
+        if open.is_evidence() {
+            return queues.close();
+        }
         self.apply_to_session(open, remote);
         if let Some(replaced) = open.send_queues.insert(remote, queues) {
             replaced.close();
@@ -127,7 +131,7 @@ impl PatienceLeft {
 
 impl Peer {
     /// Waits until no removal can be waiting for a dossier at a hub that answers. There is no clearance
-    /// for one that cannot be loaded to say which hubs it has.
+    /// for one that cannot be loaded to say which hubs it has, or that was made from evidence.
     pub(crate) async fn clear(&self, id: OpId) -> Option<Clearance> {
         self.clear_unless(id, || false).await
     }
@@ -157,7 +161,8 @@ impl Peer {
             }
             _ = timeout(limits::MAIL_REVIEW, news).await;
         }
-        Some(Clearance { dossier: id, scope: Scope::HalfCopy })
+        let summary = self.state().summary(id)?;
+        (!self.is_evidence(&summary)).then_some(Clearance { dossier: id, scope: Scope::HalfCopy })
     }
 
     /// Whether members may be told of each other's addresses at this moment. If they may not yet, the

@@ -172,7 +172,7 @@ pub const DISMISSED_MOVE_ALERTS: Record = Record::durable("dismissed-move-alerts
 /// If lost: that visit is believed while it is recent.
 pub const DOUBTED_MAILBOX: Record = Record::cache("doubted-mailbox-");
 
-/// How many operations an outsider read from part of a history, such as evidence.
+/// Nothing. The copy was made from evidence. Up to 0.4.0 it held how many operations that had.
 /// If lost: it passes for a first copy that is still arriving.
 pub const EXTRACT: Record = Record::durable("extract");
 

@@ -32,7 +32,7 @@ pub enum Extent {
     AfterLoss,
     /// What was left of a damaged copy.
     Damaged,
-    /// An earlier version, or what somebody else lacked.
+    /// One version, as evidence. Up to 0.4.0, also what somebody else lacked.
     Part,
     /// All that its maker held, who had word of other work that had yet to come.
     Behind,
@@ -42,10 +42,12 @@ pub enum Extent {
     Stopped,
     /// All that its maker held of a dossier whose work had moved to another.
     Moved,
+    /// What somebody else lacked.
+    Rest,
 }
 
 impl Extent {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Whole,
         Self::AfterLoss,
         Self::Damaged,
@@ -54,6 +56,7 @@ impl Extent {
         Self::Half,
         Self::Stopped,
         Self::Moved,
+        Self::Rest,
     ];
 
     /// The work of finding that of a bundle of all that this copy holds now: the gravest that applies.
@@ -86,14 +89,14 @@ impl Extent {
 
     /// Whether such a bundle is enough for a first copy.
     pub fn is_complete(self) -> bool {
-        !matches!(self, Self::Damaged | Self::Part | Self::Half)
+        !matches!(self, Self::Damaged | Self::Part | Self::Rest | Self::Half)
     }
 
     /// What its maker must do to get a whole backup, if such a bundle lacks work that nobody chose to
     /// leave out.
     pub fn remedy(self) -> Option<&'static str> {
         match self {
-            Self::Whole | Self::AfterLoss | Self::Part => None,
+            Self::Whole | Self::AfterLoss | Self::Part | Self::Rest => None,
             Self::Damaged => Some("mend that copy or accept its loss"),
             Self::Behind => Some(
                 "let that copy finish syncing (`tideline status` there says what it waits for)",
@@ -110,7 +113,7 @@ impl Extent {
             Self::Whole => "the whole history",
             Self::AfterLoss => "the history except for work that was lost to damage or given up",
             Self::Damaged => "only part of the history, as the copy that it came from is damaged",
-            Self::Part => "only part of the history",
+            Self::Part | Self::Rest => "only part of the history",
             Self::Behind => "only part of the history, as the copy that it came from awaits work",
             Self::Half => "only part of the history, as it came from half a first copy",
             Self::Stopped => "the history only until its maker was removed",

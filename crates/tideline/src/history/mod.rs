@@ -1,7 +1,7 @@
 //! The operations themselves: listing, explaining, carrying and verifying them.
 
 pub mod bundle;
-pub(crate) mod extract;
+mod evidence;
 pub(crate) mod log;
 pub(crate) mod transfer;
 pub(crate) mod verify;

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::{
     bundle::{self, Bundle, Extent, StrandedPacks},
+    evidence,
     verify::{rebuild, unsound},
 };
 use crate::{
@@ -116,6 +117,10 @@ pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, P
 
 /// A bundle of all but these operations and their past.
 pub async fn missing(service: &Service, dossier: &str, names: Names) -> Result<Vec<u8>, Problem> {
+    if service.with(dossier, |desk: &mut Desk| Ok(desk.open.is_evidence())).await? {
+        let cause = "this copy was made from evidence, and is only for reading";
+        return Err(Kind::Conflict.because(cause, "pass on the file of evidence itself"));
+    }
     let (names, copy) = (names.parse()?, service.copy(dossier).await?);
     let (copy, want) = service.shareable(dossier, copy).await?;
     let pack = move || {
@@ -124,7 +129,7 @@ pub async fn missing(service: &Service, dossier: &str, names: Names) -> Result<V
             (Vec::from_iter(names.iter().filter_map(|it| graph.locate(it))), Cut::default());
         graph.add_history_without_walking(&mut have, &held);
         graph.add_history(&mut have, held);
-        let extent = if want.covers(&graph.whole()) { Extent::Part } else { Extent::Damaged };
+        let extent = if want.covers(&graph.whole()) { Extent::Rest } else { Extent::Damaged };
         bundle::between(&copy, have, &want, extent, Vec::new())
     };
     service.aside(pack).await?
@@ -148,6 +153,11 @@ pub async fn read_bundle(
     bytes: Bytes,
 ) -> Result<BundleRead, Problem> {
     let id = service.find_or_await(dossier).await?;
+    let classify = {
+        let bytes = bytes.clone();
+        move || Bundle::decode(&bytes).map(|it| evidence::is_evidence(&it))
+    };
+    let is_evidence = service.aside(classify).await??;
     let Bundle { dossier, extent, packs, mut notices, awaited, stranded } = Bundle::decode(&bytes)?;
     if dossier != id {
         let hint = "send it to the dossier whose id it holds";
@@ -156,8 +166,14 @@ pub async fn read_bundle(
     service.peer.expect(id);
     if extent.is_complete() {
         service.peer.discard_evidence(id).await?;
+    } else if is_evidence && !evidence::make_way(service, id, bytes.clone()).await? {
+        let state = |open: &mut OpenDossier| (open.report().held, open.is_complete());
+        let (held, complete) = service.peer.with(id, state).await?;
+        return Ok(BundleRead { dossier: id.to_string(), added: 0, held, complete });
+    } else if !is_evidence && service.peer.with(id, |open| open.is_evidence()).await? {
+        let cause = "the copy here was made from evidence, and takes no other part of the history";
+        return Err(Kind::Conflict.because(cause, "join, or read a whole bundle, to replace it"));
     }
-    let is_outsiders = extent == Extent::Part && service.peer.with(id, takes_evidence).await?;
     // A whole copy passes each pack on as it is taken, so word of a removal in a later one must go first.
     if packs.len() > 1 && bundle::may_lack_notices(&bytes) {
         let whole = |open: &mut OpenDossier| open.is_complete().then(|| open.dossier().clone());
@@ -175,7 +191,7 @@ pub async fn read_bundle(
     // A job for each pack, so that saves go on meanwhile.
     for pack in packs.into_iter().map(|pack| bytes.slice_ref(pack)) {
         let (is_applied, new) =
-            service.peer.with(id, move |open| take_in(open, &pack, is_outsiders)).await??;
+            service.peer.with(id, move |open| take_in(open, &pack, is_evidence)).await??;
         is_whole &= is_applied;
         added += new;
     }
@@ -184,27 +200,6 @@ pub async fn read_bundle(
     let is_restoring = !service.peer.with(id, |open| open.is_complete()).await?;
     for packs in stranded.into_iter().filter(|it| is_restoring || it.by() == me) {
         packs.keep(&records)?;
-    }
-    let is_members = move |open: &mut OpenDossier| {
-        open.dossier().lacks_hubs() && open.dossier().graph().ledger().names(me)
-    };
-    if is_outsiders && service.peer.with(id, is_members).await? {
-        service.peer.discard_evidence(id).await?;
-        let cause =
-            "that file is evidence, which leaves out the hubs, so it cannot begin a member's copy";
-        return Err(Kind::Conflict.because(cause, "join or sync first, or read it in another home"));
-    }
-    let note_extract = move |open: &mut OpenDossier| {
-        let (report, dossier) = (open.report(), open.dossier());
-        match !report.complete && report.held == 0 && dossier.roster().standing(me).is_none() {
-            true => {
-                super::extract::note(&records, dossier.graph().end().0 + report.set_aside as u32)
-            }
-            false => Ok(()),
-        }
-    };
-    if extent == Extent::Part && added > 0 {
-        service.peer.with(id, note_extract).await??;
     }
     if is_whole && extent == Extent::Behind {
         service.peer.with(id, move |open| open.await_as_backup_did(awaited)).await??;
@@ -242,16 +237,6 @@ pub async fn read_bundle(
 fn is_as_new_as(bundle: &[u8], tips: &[Name]) -> bool {
     let Ok(file) = Bundle::decode(bundle).and_then(|it| rebuild(&it)) else { return false };
     tips.iter().all(|tip| file.graph().locate(tip).is_some())
-}
-
-/// Whether a copy is empty, or is nothing but what evidence has made it.
-fn takes_evidence(open: &mut OpenDossier) -> bool {
-    let (operations, report) = (open.dossier().graph().end().0, open.report());
-    let is_extract =
-        super::extract::is_extract(&open.records(), operations + report.set_aside as u32);
-    !report.complete
-        && report.damage.is_none()
-        && (operations == 0 || is_extract || open.dossier().lacks_hubs())
 }
 
 /// Says whether the pack was applied, rather than held, and how many operations were new.

@@ -171,7 +171,7 @@ impl Service {
             let is_new = |it: &Listed| {
                 self.peer
                     .summary_at_hand(id(it).0)
-                    .is_none_or(|it| !it.complete && !self.is_extract(&it))
+                    .is_none_or(|it| !it.complete && !self.peer.is_evidence(&it))
             };
             dossiers.retain(|it| source.wanted.contains(&id(it)) || source.takes_all && is_new(it));
             // What it no longer shares is an offer, if it ever does again.
@@ -186,12 +186,5 @@ impl Service {
         }
         let fetched = self.fetch_all(&source.ticket, dossiers, &[]).await;
         Some(fetched.is_ok_and(|it| it.failed.is_empty()))
-    }
-
-    fn is_extract(&self, summary: &tideline_node::Summary) -> bool {
-        crate::history::extract::is_extract(
-            &self.home().dossier_records(&summary.id.0),
-            summary.operations,
-        )
     }
 }
