@@ -31,6 +31,8 @@ pub(crate) struct Gap {
     pub has_begun: bool,
     /// The hub's own time on the last page, in Unix seconds, or 0 if that is not known.
     listed_at_s: u32,
+    /// Its time at a visit that left no doubt, if the host has kept that apart from this record. It is not saved.
+    pub undoubted_at_s: Option<u32>,
     doubt: Option<Doubt>,
     pub loss: Option<Loss>,
     /// The latest parcel of each poster whose label could not be read. These raise no doubt that the hub
@@ -122,6 +124,17 @@ impl Gap {
     /// Whether a colleague may have left the hub for good.
     pub fn doubts(&self, colleague: Key) -> bool {
         self.doubt.as_ref().is_some_and(|it| !it.answered.contains(&colleague))
+    }
+
+    /// The hub's own time on the last page, if there is no doubt that colleagues came here then.
+    pub fn in_use_at_s(&self) -> Option<u32> {
+        Some(self.listed_at_s).filter(|&it| it > 0 && self.has_begun && self.doubt.is_none())
+    }
+
+    /// Whether a visit left no doubt so lately that whoever has dropped the hub since would still come here.
+    pub fn was_lately_in_use(&self) -> bool {
+        let is_late = |at_s| self.listed_at_s.abs_diff(at_s) <= limits::FORMER_HUB_S;
+        self.undoubted_at_s.is_some_and(is_late)
     }
 
     /// Notes that parcels up to this one are gone, and that nothing names what some of them held.

@@ -276,6 +276,8 @@ pub const HUBS: usize = 8;
 pub const LISTING_SEARCH_PIECES: usize = 1024;
 /// The most branches of one log that are searched for it. Each restored backup may have made one.
 pub const LISTING_SEARCH_FORKS: usize = 8;
+/// How old the durable record that a hub is in use may grow, before a visit writes it again.
+pub const HUB_IN_USE_NOTED_S: u32 = 24 * 3600;
 /// The least time between saves of an address book with so many records. A long one changes all the time, and
 /// can spare the latest.
 pub fn address_save_pause(records: usize) -> Duration {

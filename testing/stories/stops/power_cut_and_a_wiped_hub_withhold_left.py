@@ -1,14 +1,10 @@
-"""After a power cut and the loss of its hub's disk, a laptop will not say that its work is left until a colleague has been there.
+"""After a power cut and the loss of its hub's disk, a laptop still says that its work is left.
 
-Ben has visited the hub. A power cut takes his record of that, which is never synced; here it is deleted. The hub is then emptied. He posts his work, and
-Ann can collect it, but he is told that he may have missed a change of hubs. With CONTROL=1 he keeps the record.
+Ben has visited the hub. A power cut takes his record of the mailbox, which is never synced; here it is deleted. The hub is then emptied. He posts his
+work, and Ann can collect it. With CONTROL=1 he keeps the record.
 
-Promises: MAILBOX.md's gaps, by which an emptied hub raises no doubt in a laptop that came within 30 days.
+Promise: MAILBOX.md's gaps, by which an emptied hub raises no doubt in a laptop that came within 30 days.
 Right result: `sync` says that his work is left.
-Cause: only that record says that the hub was in use, so `judge_first_visit` in tideline-mailbox takes the next visit for a first one.
-
-Fails with: does not say that his work is left
-Known issue: A power cut and an emptied hub
 """
 from office import *
 from hubs import Hub, office, sync_says_left, visit

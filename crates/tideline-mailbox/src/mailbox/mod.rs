@@ -168,6 +168,17 @@ impl Mailbox {
         self.gap.has_begun = true;
     }
 
+    /// The hub's own time in Unix seconds, when it was last seen to be in use. A host keeps this apart, safe from
+    /// a power cut, for [`Mailbox::recall_in_use`].
+    pub fn in_use_at_s(&self) -> Option<u32> {
+        self.gap.in_use_at_s().filter(|_| !self.is_partly_read)
+    }
+
+    /// Takes up such a time. If the record is lost, the next visit then doubts the hub no more than it would have.
+    pub fn recall_in_use(&mut self, at_s: Option<u32>) {
+        self.gap.undoubted_at_s = at_s;
+    }
+
     /// Says who is on the ticket with which the user is joining.
     pub fn trust_for_first_copy(&mut self, peers: impl IntoIterator<Item = Key>) {
         self.sources = peers.into_iter().collect();
@@ -241,7 +252,7 @@ impl Mailbox {
     /// dossier, or a colleague's doubt is unanswered there, another admin may have dropped it long ago. So may
     /// the user, on a disk that she has lost.
     fn judge_first_visit<D: Disk>(&mut self, replica: &Replica<D>) {
-        if std::mem::replace(&mut self.gap.has_begun, true) {
+        if std::mem::replace(&mut self.gap.has_begun, true) || self.gap.was_lately_in_use() {
             return;
         }
         let roster = replica.dossier().permissions().roster;

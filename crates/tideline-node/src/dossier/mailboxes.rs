@@ -17,7 +17,7 @@ use super::{
     former_hubs::HubsInUse,
     known_hubs::{KnownHubs, Listing, VisitedHub, hubs_on_ticket, is_guest},
 };
-use crate::{OpenDossier, Summary, peer::unix_seconds};
+use crate::{OpenDossier, Summary, limits, peer::unix_seconds};
 
 /// What is waiting for a dossier's other members at one hub, as of the last visit.
 #[derive(Clone, Debug)]
@@ -52,9 +52,11 @@ impl Mailboxes {
         records: &Records,
         replica: &Replica<LogDisk>,
     ) -> &mut Mailbox {
-        self.by_hub
-            .entry(hub)
-            .or_insert_with(|| Mailbox::restore(&saved_mailbox(records, hub), replica))
+        self.by_hub.entry(hub).or_insert_with(|| {
+            let mut mailbox = Mailbox::restore(&saved_mailbox(records, hub), replica);
+            mailbox.recall_in_use(in_use_at_s(records, hub));
+            mailbox
+        })
     }
 
     pub(super) fn loaded(&mut self) -> impl Iterator<Item = &mut Mailbox> {
@@ -70,6 +72,18 @@ impl Mailboxes {
 /// The record of the mailbox at the hub with this key, or nothing.
 pub(crate) fn saved_mailbox(records: &Records, hub: Key) -> Vec<u8> {
     records.get(record::MAILBOX.of(&suffix(hub))).ok().flatten().unwrap_or_default()
+}
+
+fn in_use_at_s(records: &Records, hub: Key) -> Option<u32> {
+    let saved = records.get(record::HUB_IN_USE.of(&suffix(hub))).ok()??;
+    saved.try_into().ok().map(u32::from_le_bytes)
+}
+
+/// This write waits for the disk, so it is made only now and then.
+fn note_in_use(records: &Records, hub: Key, at_s: u32) {
+    if in_use_at_s(records, hub).is_none_or(|it| it.abs_diff(at_s) > limits::HUB_IN_USE_NOTED_S) {
+        _ = records.put(record::HUB_IN_USE.of(&suffix(hub)), &at_s.to_le_bytes());
+    }
 }
 
 fn suffix(hub: Key) -> String {
@@ -269,6 +283,7 @@ impl OpenDossier {
         self.save_mailbox(hub);
         let records = self.records();
         let mailbox = self.mailboxes.get(hub, &records, &self.replica);
+        mailbox.in_use_at_s().into_iter().for_each(|it| note_in_use(&records, hub, it));
         let is_unsaved = |_: &_| saved_mailbox(&records, hub) != mailbox.encode(&self.replica);
         let turned_away = mailbox.turned_away(&self.replica).filter(is_unsaved);
         self.await_turned_away(turned_away);

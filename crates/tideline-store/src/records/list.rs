@@ -228,6 +228,10 @@ pub const KEEPS_EXHIBITS: Record = Record::durable("keeps-exhibits");
 /// If lost: nobody is alerted until it is declined again.
 pub const LEFT_BEHIND: Record = Record::durable("left-behind");
 
+/// By hub: its time, to within a day, at the last visit that left no doubt that colleagues go there.
+/// If lost: should `MAILBOX` be lost too and the hub be empty, no work is called left until they have come.
+pub const HUB_IN_USE: Record = Record::durable("hub-in-use-");
+
 /// By hub: how far its mailbox has been read, and what each colleague can collect there.
 /// If lost: the next visit reads it from the start.
 pub const MAILBOX: Record = Record::cache("mailbox-");

@@ -163,6 +163,24 @@ fn an_absentees_first_visit_does_not_vouch_for_a_hub_that_was_dropped_and_wiped(
     Ok(())
 }
 
+#[test]
+fn a_lost_record_raises_no_doubt_of_a_wiped_hub_that_was_in_use_within_a_month() -> Result<()> {
+    for (days_away, is_left) in [(29, true), (31, false)] {
+        let mut office = Office::of_editors(&["ben"])?;
+        let ben = &office.people["ben"];
+        let (home, in_use_at_s) = (ben.laptop.home(), ben.mailbox.in_use_at_s());
+        office.restore("ben", home, &[])?;
+        office.person("ben")?.mailbox.recall_in_use(in_use_at_s);
+        office.days_pass(days_away);
+        office.hub.store = Store::open(None, u64::MAX)?;
+        office.write("ben", "Back. ")?;
+        office.visits(&["ben"])?;
+        assert_eq!(office.says_all_is_left("ben"), is_left, "after {days_away} days");
+        assert_eq!(office.people["ben"].mailbox.in_use_at_s().is_some(), is_left);
+    }
+    Ok(())
+}
+
 /// Ann's clock jumps by a month, so her visit is her last. Ben has been away for only a day.
 /// He cannot tell that from any other wipe, so he is told just what is known.
 #[test]
