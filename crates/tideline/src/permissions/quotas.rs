@@ -28,8 +28,9 @@ pub(crate) fn alerts(dossier: &Dossier, me: Key, report: &Report) -> Vec<Alert> 
     own.into_iter().chain(heavy.filter_map(|it| heavy_writer(&alerts, it))).collect()
 }
 
-/// The alert about one account. It is about the member whose removal would end the flood: its
-/// author, or else whoever built on the work, or else whoever brought it.
+/// The alert about one account, which is about the person who answers for it. If they are out already, it lasts while
+/// the member who built on the work is in, or else the one who brought it. An honest member who has not heard of the
+/// removal does both, so neither is accused.
 fn heavy_writer(alerts: &Alerts, quota_use: &QuotaUse) -> Option<Alert> {
     let &QuotaUse { sponsor, is_removed, bytes, since, carrier } = quota_use;
     let (view, graph) = (alerts.view, alerts.view.graph());
@@ -41,32 +42,37 @@ fn heavy_writer(alerts: &Alerts, quota_use: &QuotaUse) -> Option<Alert> {
         return None;
     }
     let link = first.filter(|_| !is_member(sponsor)).and_then(|op| first_link(view, op));
-    let (culprit, since) = match link {
-        _ if is_member(sponsor) => (sponsor, first),
-        Some(link) => (graph.author(link), Some(link)),
-        None => (carrier, None),
-    };
-    let [author, carrier] = [sponsor, carrier].map(|who| Person::of(view, who));
-    let message = |culprit: &Person| {
-        let linked = link.map(|_| format!(" {culprit} built on it.")).unwrap_or_default();
+    let builder = link.map(|op| graph.author(op));
+    let conduit = if is_member(sponsor) { sponsor } else { builder.unwrap_or(carrier) };
+    let message = |author: &Person| {
+        let linked = builder.map(|who| format!(" {} built on it.", Person::of(view, who)));
         format!(
-            "{author} has used over half of a day's quota, with {} MiB of work. {carrier} brought \
-             most of it to this computer.{linked}",
-            bytes.div_ceil(1 << 20)
+            "{author} has used over half of a day's quota, with {} MiB of work. {} brought \
+             most of it to this computer.{}",
+            bytes.div_ceil(1 << 20),
+            Person::of(view, carrier),
+            linked.unwrap_or_default()
         )
     };
-    let is_proven = is_member(sponsor) || link.is_some();
-    let hint = if is_proven {
-        "If it is real work, nothing need be done. If it is junk, removing them as of its beginning \
-         ends it."
-    } else {
-        "Nothing here builds on it. They may only be passing on someone else's doing, so ask them, \
-         and remove them only if they are its source."
+    let hint = match link {
+        _ if is_member(sponsor) => "If it is real work, nothing need be done. If it is junk, \
+            removing them as of its beginning ends it."
+            .into(),
+        Some(link) => format!(
+            "Anyone may build on such work before they hear of its author's removal, so ask them. \
+             Only if they are its source, end it with `tideline revoke {:.8} {conduit} --since {}`.",
+            alerts.view.ledger().dossier(),
+            graph.id(link)
+        ),
+        None => "Nothing here builds on it. Whoever brought it may only be passing on someone \
+            else's doing, so ask them, and remove them only if they are its source."
+            .into(),
     };
-    let since = since.map(|op| graph.id(op).to_string());
-    let remedy = is_proven.then(|| Intention::Revoke(Revoke { who: culprit.to_string(), since }));
-    (is_member(culprit) && culprit != alerts.me)
-        .then(|| Alert { remedy, ..alerts.alert(Concern::HeavyWriter, culprit, message, hint) })
+    let since = first.map(|op| graph.id(op).to_string());
+    let remedy =
+        is_member(sponsor).then(|| Intention::Revoke(Revoke { who: sponsor.to_string(), since }));
+    (is_member(conduit) && conduit != alerts.me)
+        .then(|| Alert { remedy, ..alerts.alert(Concern::HeavyWriter, sponsor, message, hint) })
 }
 
 /// The first operation that counts and builds on the work of `start`'s author from `start` on. It may

@@ -120,8 +120,8 @@ fn a_former_editors_key_with_a_members_stops_at_the_quota_and_the_member_is_name
 }
 
 #[test]
-fn admins_are_offered_the_removal_of_whoever_built_on_a_flood_and_not_of_its_carrier() -> Result<()>
-{
+fn admins_are_told_who_built_on_a_flood_and_how_to_end_it_but_only_its_author_is_accused()
+-> Result<()> {
     for is_by_puppet in [false, true] {
         let sandbox = Sandbox::new()?;
         let mut ann = founder(&sandbox)?;
@@ -151,7 +151,15 @@ fn admins_are_offered_the_removal_of_whoever_built_on_a_flood_and_not_of_its_car
 
         let status = ann.run("status d")?;
         assert!(status.contains("Bob (") && status.contains("built on it"), "{status}");
-        ann.run(&offered_step(&ann)?)?;
+        // Mal's edits are just what someone would sign who had not heard that Old is out.
+        assert!(offered_step(&ann).is_err(), "{status}");
+        let alerts = ann.json("status d")?["alerts"].take();
+        let is_of_flood = |it: &&serde_json::Value| it["concern"] == "heavy_writer";
+        let alert = alerts.as_array().and_then(|it| it.iter().find(is_of_flood));
+        assert_eq!(alert.context("no alert")?["person"]["key"], *old.key);
+        let command = status.split('`').find_map(|it| it.strip_prefix("tideline revoke "));
+        ann.run(&format!("revoke {} --yes", command.context("no command")?))?;
+        assert!(!ann.run("status d")?.contains("built on it"));
         assert_eq!([standing(&ann, &mal)?, standing(&ann, &bob)?], ["final", "editor"]);
     }
     Ok(())
