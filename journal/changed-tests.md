@@ -705,7 +705,7 @@ The bound on tips and the cost corpus stay as the check describes them.
 `stewards_remove_a_thief_and_a_leaver…` plays one seed, and fails if it leaves a promise untested. But the scheduler decides whether a struck key types unaware of its removal, and in one run none did.
 
 It was changed to play further seeds if that alone was lacking. Two readers in turn found that less strict: work that was wrongly kept, or an insertion that was reported as failed and yet counted, would have led only to another seed.
-**So the test is as it was, and can still fail by chance.** The cure is a step that makes sure of a signed edit which must be excluded. That is not built.
+So the test was left as it was, until [a step made sure of such work](#the-storms-that-failed-by-chance).
 
 The checker keeps one new clause, which only adds to it: what a struck key signs after the faults must be in nobody's text. No planted lie tries that.
 
@@ -715,3 +715,19 @@ The checker keeps one new clause, which only adds to it: what a struck key signs
 ## Evidence is no longer half a copy
 
 `soundness::read_half_copy` gave a member half a first copy by relabelling a whole bundle as `Extent::Part`. That extent now means evidence, so it uses `Extent::Rest`. Its callers' checks are unchanged.
+The checker keeps one new clause, which only adds to it: what a struck key signs after the faults must be in nobody's text.
+
+## The storms that failed by chance
+
+No seed, limit, fault or rate of typing has changed.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The theft | After all its former steps, the thief puts back an image from before the strike and types while cut off. The run waits until Ann holds that edit. | It only adds work that must be excluded. A new lie has every member count it, and is caught. |
+| *authentic* | It accepts [the edit that `accept-loss` signs](bugs/audit_refuses_an_accepted_loss.md) | The old check was wrong. Six lies bound the new one. |
+| *told* | A warning is enough if every peer with a copy is removed | The old check was wrong: nobody dials the finally removed, so with no member left nobody can send the removal whole. The promise is to be told or warned. One member, or no warning, is still caught. |
+| *blameless* | An alert of a quota may not offer to remove an honest person either | Stricter |
+| The calm of a storm | If a restored laptop has heard the only other member who runs a peer, and some member runs none, its user vouches for that colleague | The product asks just that of its user, and otherwise waits for ever, which is a stated limit. The ten seconds run on meanwhile, and no other wait is helped. |
+| `admins_are_offered_the_removal_of_whoever_built_on_a_flood…` | It is renamed, requires that no step is offered, and runs the command in the hint | It demanded [an accusation that fits an honest member too](bugs/flood_alert_accuses_an_honest_member.md). Its workload and its last assertion are the same. |
+| `lost_removal_that_another_admin_repeats_fails_every_backup` | One more assertion | Stricter |
+| All of the audit's tests | A run's record, homes and logs are kept, and named, unless its test passes | The assertions are the same |

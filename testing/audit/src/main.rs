@@ -33,6 +33,9 @@ enum Command {
         /// One run for each, in which a laptop is stolen and a colleague leaves. It has a hub if the seed is odd
         #[arg(long, num_args = 1.., value_name = "SEED")]
         with_theft: Vec<u64>,
+        /// Leaves out the leaver and the snapshots, as the storms of the tests do
+        #[arg(long)]
+        no_leaver: bool,
         /// Where to leave the record, homes and logs of each run that does not keep them all
         #[arg(long, default_value = "target/audit")]
         keep: PathBuf,
@@ -61,11 +64,11 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     let reports = match Command::parse() {
-        Command::Run { seeds, with_hub, with_theft, keep, jobs, settings } => {
+        Command::Run { seeds, with_hub, with_theft, no_leaver, keep, jobs, settings } => {
             let plain = seeds.into_iter().map(|seed| (0, seed));
             let hubbed = with_hub.into_iter().map(|seed| (1 + seed as usize % 2, seed));
             let storms = plain.chain(hubbed).map(|(hubs, seed)| {
-                let (has_leaver, has_snapshots) = (!settings.drill, seed % 3 == 0);
+                let (has_leaver, has_snapshots) = (!settings.drill && !no_leaver, seed % 3 == 0);
                 let settings = storm::Settings { hubs, has_leaver, has_snapshots, ..settings };
                 (storm::run as Recorder, settings, seed)
             });

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 use tideline_model::scenario::{Operation, Removal, Role};
 
 /// The name of the document in which everyone types.
@@ -101,6 +102,8 @@ pub enum Event {
     Repeating,
     /// No admin could repeat it, so this laptop's owner is about to run `accept-loss --readmit`.
     AcceptingLoss,
+    /// A restored laptop has no second member to hear, so its user is about to say that this one is still a member.
+    Vouching(Key),
     /// The peers have been watched for long enough, and everyone now tries every exhibit.
     Inventory,
     /// The calm is over, and from now on no two peers run at once.
@@ -370,10 +373,22 @@ pub struct Status {
     pub alerts: Vec<Alert>,
     /// What the peer says that its disk has lost.
     pub damage: Option<Damage>,
+    /// Whom a restored copy has heard, while it sends nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listening: Option<Listening>,
     /// How each partner is getting on.
     pub peers: Vec<Partner>,
     /// How each hub is getting on.
     pub hubs: Vec<Hub>,
+}
+
+/// A restored copy's wait for colleagues.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listening {
+    /// Those who have called.
+    pub heard: Vec<Person>,
+    /// Those whose word would end it.
+    pub unheard: Vec<Person>,
 }
 
 /// A hub that the dossier lists.
@@ -444,6 +459,9 @@ pub struct Alert {
     pub concern: String,
     /// Whom it is about.
     pub person: Person,
+    /// The step that it offers.
+    #[serde(default, skip_serializing_if = "Value::is_null")]
+    pub remedy: Value,
 }
 
 /// The answer to `members`.

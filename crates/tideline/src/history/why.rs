@@ -53,6 +53,11 @@ pub async fn why(
 
 pub(crate) fn explain(dossier: &Dossier, view: &View, op: Op) -> Explanation {
     let graph = dossier.graph();
+    let is_unasked = graph.piece(op).is_note()
+        || matches!(
+            graph.piece(op).effect(),
+            Effect::Edit(Edit::Set { setting: Setting::GivenUp(_), .. })
+        );
     Explanation {
         op: graph.id(op).to_string(),
         author: Person::of(view, graph.author(op)),
@@ -66,7 +71,7 @@ pub(crate) fn explain(dossier: &Dossier, view: &View, op: Op) -> Explanation {
         salt: Some(graph.piece(op).salted_after())
             .filter(|after| !after.ops.is_empty() && graph.entry_of(op).is_none())
             .map(|after| hex::encode(after.salt)),
-        note: graph.piece(op).is_note().then(|| graph.encoding(op)).flatten().map(hex::encode),
+        note: is_unasked.then(|| graph.encoding(op)).flatten().map(hex::encode),
         excluded: view.is_excluded(op),
         grounds: grounds(view, op),
     }

@@ -8,7 +8,7 @@ use tideline_model::{
 };
 
 use super::{Verdict, charters, content::Content, evidence::Evidence, rivals::Rivals};
-use crate::record::{Event, Request, short};
+use crate::record::{Entry, Event, Request, short};
 
 /// The most marks that one choice names. A choice that settles more is signed in several parts.
 const MARKS_IN_A_CHOICE: usize = 64;
@@ -70,6 +70,7 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
     let is_early_part =
         |edit: &Operation| edit.after.len() > MARKS_IN_A_CHOICE && continued.contains(&edit.id);
     let rivals = Rivals::new(evidence, &addresses);
+    let mut given_up = HashSet::new();
     // All before the document itself is the setting of the stage.
     let is_document = |edit: &Operation| evidence.content(edit) == Some(&Content::Document);
     let later = evidence.listed.iter().skip_while(|edit| !is_document(edit)).skip(1);
@@ -90,6 +91,10 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
                         || take_one(unanswered_choices.entry(by).or_default()))
             }
             Some(Content::Note) => writers.contains(by),
+            Some(Content::GivenUp(lost)) => {
+                given_up.insert((by, lost))
+                    && may_give_up(evidence, graph, edit, &hex::encode(lost))
+            }
             Some(Content::Document) => false,
             None if opaque.contains(&edit.id) || is_early_part(edit) => true,
             None => [&mut unanswered_files, &mut unanswered_choices]
@@ -99,6 +104,21 @@ pub fn check(evidence: &Evidence, graph: &Graph) -> Verdict {
         verdict.require(was_asked, || format!("its author never asked for {edit:?}"));
     }
     verdict
+}
+
+/// Whether an edit's author had run `accept-loss` before anyone listed it, and may have signed and `lost` a permission operation.
+fn may_give_up(evidence: &Evidence, graph: &Graph, edit: &Operation, lost: &str) -> bool {
+    let is_listing = |it: &Entry| matches!(&it.event, Event::Listed(it) if it.id == edit.id);
+    let mut earlier = evidence.entries.iter().take_while(|it| !is_listing(it));
+    let has_accepted =
+        earlier.any(|it| it.peer == edit.by && matches!(it.event, Event::AcceptingLoss));
+    // It is not on record if its only copy was destroyed before anyone had listed it.
+    has_accepted
+        && evidence.operations.get(short(lost)).is_none_or(|Operation { id, by, act, .. }| {
+            let both = graph.find(&edit.id).zip(graph.find(id));
+            let is_held = both.is_some_and(|(edit, lost)| graph.past(edit).contains(&lost));
+            *by == edit.by && *act != Act::Edit && !is_held
+        })
 }
 
 /// An edit, and the notes that its author signed just before it.

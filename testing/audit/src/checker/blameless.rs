@@ -13,8 +13,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let is_honest = |who: &str| evidence.honest.contains(who);
     for (entry, reading) in &evidence.readings {
         let mut alerts = reading.status.alerts.iter();
-        let accusation =
-            alerts.find(|it| it.concern == "heavy_writer" && is_honest(&it.person.key));
+        let accusation = alerts.find(|it| {
+            let to_remove = it.remedy["revoke"]["who"].as_str();
+            it.concern == "heavy_writer"
+                && (is_honest(&it.person.key) || to_remove.is_some_and(is_honest))
+        });
         verdict.require(accusation.is_none(), || {
             format!("{} shows {accusation:?}", evidence.who(entry))
         });

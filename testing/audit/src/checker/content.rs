@@ -28,6 +28,8 @@ pub enum Content {
     /// A record of what was seen, a mark or a note of a move. A peer signs these by itself, and they
     /// change no text.
     Note,
+    /// That its author has accepted the loss of this permission operation.
+    GivenUp(OperationId),
 }
 
 /// A format that makes a link.
@@ -69,9 +71,9 @@ pub fn decipher(
             quoted.get(edit.id.as_str()).copied().cloned().unwrap_or_default();
         if let Some(encoding) = note.and_then(|it| hex::decode(it).ok())
             && hash(&dossier, &encoding) == bytes(&edit.id)
-            && matches!(content_tag(&encoding), Some(6..=8))
+            && let Some(content) = unasked(&encoding)
         {
-            contents.insert(bytes(&edit.id), Content::Note);
+            contents.insert(bytes(&edit.id), content);
             continue;
         }
         let (text, salt) = (text.unwrap_or_default(), salt.and_then(|it| hex::decode(it).ok()));
@@ -95,14 +97,18 @@ pub fn decipher(
     contents
 }
 
-/// The byte that follows an edit's author, `prev`, claims and `after`, if it has few claims.
-fn content_tag(encoding: &[u8]) -> Option<u8> {
+/// What follows an edit's author, `prev`, claims and `after`, if it has few claims and a peer may sign it unasked.
+fn unasked(encoding: &[u8]) -> Option<Content> {
     let mut rest = encoding.get(1 + 32..)?;
     for item_bytes in [32, 32, 32 + 16] {
         let (&count, items) = rest.split_first().filter(|&(&count, _)| count < 0x80)?;
         rest = items.get(usize::from(count) * item_bytes..)?;
     }
-    rest.first().copied()
+    match rest {
+        [6..=8, ..] => Some(Content::Note),
+        [5, 21, lost @ .., 0] => lost.try_into().ok().map(Content::GivenUp),
+        _ => None,
+    }
 }
 
 /// Everything that the edit might do to the text.
@@ -132,7 +138,7 @@ fn changes(edit: &Operation, text: &str, known: &HashMap<OperationId, Content>) 
                     }
                 }
             }
-            Some(Content::Delete(..) | Content::Link(_) | Content::Note) | None => {}
+            _ => {}
         }
     }
     guesses

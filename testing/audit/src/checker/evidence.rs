@@ -147,7 +147,7 @@ impl<'a> Evidence<'a> {
                     grows: false,
                     until: None,
                 }),
-                Some(Content::Document | Content::Note) | None => {}
+                Some(Content::Document | Content::Note | Content::GivenUp(_)) | None => {}
             }
         }
         let uncounted: HashSet<_> = outcome.excluded.iter().map(|id| bytes(id)).collect();

@@ -3,6 +3,8 @@
 //! A former member may read only the past that the revocations of a seat share. What removes them
 //! may follow an edit that is not in it, and so can never be applied. Only then may their status call the
 //! removal announced. It never calls them a member.
+//!
+//! Only members owe the removed anything but word. So a warning is also enough if every peer with a copy is removed.
 
 use std::collections::BTreeSet;
 
@@ -21,6 +23,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let Ok(graph) = Graph::new(&history) else { return verdict };
     let decision = rule::decide(&graph);
     let removed = decision.outcome().removed;
+    let mut holders = evidence.last_words().into_iter().filter(|(_, (_, it))| it.is_some());
+    let are_all_removed = holders.all(|(peer, _)| removed.contains_key(peer));
     for (peer, (entry, reading)) in evidence.last_words() {
         let Some(reading) = reading.filter(|reading| reading.status.complete) else { continue };
         if removed.contains_key(peer) {
@@ -31,7 +35,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
             };
             let knows = match reading.status.standing.as_deref() {
                 Some("final" | "contestable") => alerts("removed"),
-                Some("announced") => alerts("removal_expected") && can_only_be_warned(),
+                Some("announced") => {
+                    alerts("removal_expected") && (are_all_removed || can_only_be_warned())
+                }
                 _ => false,
             };
             verdict.require(knows, || format!("{} does not know", evidence.who(entry)));

@@ -7,6 +7,7 @@ pub mod alone;
 mod api;
 mod attacks;
 mod ballast;
+mod calm;
 mod cast;
 mod charters;
 mod drill;

@@ -17,8 +17,9 @@ use tideline_model::scenario::Role;
 use tideline_netem::{Host, Link, Network};
 
 use super::{
-    Cast, WATCH,
+    Cast,
     attacks::Hostile,
+    calm,
     cast::{FOUNDERS, Part},
     drill::Drill,
     errands,
@@ -175,7 +176,7 @@ impl Storm<'_> {
             let readers = readers.collect();
             let outcome = if self.settings.drill { Ok(()) } else { self.rage(directory) };
             let outcome = outcome.and_then(|()| victims[0].laptop.note(Event::Healed));
-            thread::sleep(WATCH);
+            let outcome = outcome.and_then(|()| calm::watch(victims));
             let outcome = outcome.and_then(|()| repeat_lost_removals(victims, record));
             is_over.store(true, Relaxed);
             outcome.and(join(readers))
@@ -282,8 +283,7 @@ fn repeat_lost_removals(victims: &[Victim], record: &Path) -> Result<()> {
     proven.retain(|(_, members)| !members.is_disjoint(&unrepeated));
     proven.iter().try_for_each(|(laptop, _)| accept_loss(laptop))?;
     victims[0].laptop.note(Event::Healed)?;
-    thread::sleep(WATCH);
-    Ok(())
+    calm::watch(victims)
 }
 
 /// A laptop that still bars a member, whose removal no admin could repeat, exchanges no files with them

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -28,7 +28,7 @@ use super::{
     storm::{Settings, join},
     typist::last_token,
 };
-use crate::record::{DOCUMENT, Event, Fault, Key, Micros, Request, Theft};
+use crate::record::{DOCUMENT, Event, Fault, Key, Micros, Reading, Request, Theft};
 
 /// By their places in the cast: two admins who are stewards, and an editor. The last two are also the clerks.
 const ANN: usize = 0;
@@ -43,6 +43,9 @@ const OFFICE: usize = 6;
 
 /// How long a step may take, faults and all.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// What the thief types last. It is nobody's token.
+const UNAWARE: char = '?';
 
 /// What `device setup` printed.
 struct Card {
@@ -100,7 +103,10 @@ pub fn run(settings: Settings, seed: u64, directory: &Path, record: &Path) -> Re
     victims[ANN]
         .laptop
         .note(Event::Theft(Theft::Cards(vec![dee.keys.clone(), eve.keys.clone()])))?;
-    Plot { settings, victims: &victims, dee, eve }.play(&mut hubs, dice)?;
+    let imaged_at = victims[STOLEN].back_up()?;
+    let plot = Plot { settings, victims: &victims, dee, eve };
+    plot.play(&mut hubs, dice.clone())?;
+    plot.type_unaware(imaged_at, &network, &mut hubs, dice)?;
     hubs.iter_mut().try_for_each(Hub::kill)?;
     victims.iter().try_for_each(|victim| victim.laptop.kill())
 }
@@ -227,6 +233,37 @@ impl Plot<'_> {
             laptop.note(Event::Theft(Theft::People(keys.collect::<Result<_, _>>()?)))?;
         }
         Ok(())
+    }
+
+    /// The thief puts back an image of the disk from before the strike, and types out of everyone's hearing. So there
+    /// is work to exclude, even if both struck keys heard of their removals before they could type again.
+    fn type_unaware(
+        &self,
+        imaged_at: Micros,
+        network: &Network,
+        hubs: &mut [Hub],
+        mut dice: ChaCha8Rng,
+    ) -> Result<()> {
+        let (thief, ann) = (&self.victims[STOLEN], self.laptop(ANN));
+        hubs.iter_mut().try_for_each(Hub::kill)?;
+        let others = self.victims.iter().map(|it| it.host).filter(|&it| it != thief.host);
+        network.partition(&[vec![thief.host], others.collect()]);
+        thief.crash(Fault::OldDisk, Some(imaged_at), &mut dice)?;
+        thief.boot(&mut dice)?;
+        let api = thief.laptop.api().context("the stolen laptop is off")?;
+        let known = thief.laptop.reading()?.context("the stolen laptop shows nothing")?.log;
+        let is_signed = thief.laptop.sign(&api, Request::Insert(0, UNAWARE))?;
+        ensure!(is_signed, "the thief could not type");
+        let mut typed = thief.laptop.reading()?.context("the stolen laptop shows nothing")?.log;
+        typed.retain(|it| !known.contains(it));
+        network.heal();
+        hubs.iter_mut().try_for_each(Hub::boot)?;
+        wait_within(PATIENCE, "the thief's work has reached Ann", || {
+            thief.laptop.sync_with(ann.person())?;
+            let has_it = |it: Reading| it.is_still() && typed.iter().all(|id| it.log.contains(id));
+            Ok(ann.reading()?.is_some_and(has_it))
+        })?;
+        [BOB, CAT, DESKTOP].into_iter().try_for_each(|it| self.laptop(it).read().map(drop))
     }
 
     /// Asks someone's peer until it gives an answer that will do.

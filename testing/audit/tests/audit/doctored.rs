@@ -48,7 +48,11 @@ fn breaches(promise: Promise, lie: impl FnOnce(&mut Stage)) -> u64 {
 }
 
 fn alert(concern: &str, about: &str) -> Alert {
-    Alert { concern: concern.into(), person: Person { key: about.into() } }
+    Alert {
+        concern: concern.into(),
+        person: Person { key: about.into() },
+        remedy: Default::default(),
+    }
 }
 
 struct Stage(Vec<Entry>);
@@ -434,6 +438,32 @@ fn but_not_if_her_status_goes_on_calling_her_a_member() {
 }
 
 #[test]
+fn a_warning_is_also_enough_if_no_member_is_left_to_send_the_removal_but_silence_is_not() {
+    let is_caught = |is_bob_removed: bool, standing: &str| {
+        let lie = |stage: &mut Stage| {
+            let create = stage.create();
+            let (grant, removal) = stage.hire_and_fire("ann");
+            let hiring = stage.invent("c", &create.by, &removal, Act::grant("bob", Role::Editor));
+            let firing = stage.invent("d", &create.by, &hiring, revoke("bob"));
+            let log = [grant, removal, hiring, firing];
+            show_a_warning(stage, &log[..if is_bob_removed { 4 } else { 3 }]);
+            for (peer, Reading { status, .. }) in stage.readings() {
+                match peer {
+                    "ann" => status.standing = Some(standing.into()),
+                    _ => {
+                        (status.standing, status.alerts) =
+                            (Some("final".into()), vec![alert("removed", peer)])
+                    }
+                }
+            }
+        };
+        breaches(Promise::Told, lie) > 0
+    };
+    assert!(!is_caught(true, "announced"));
+    assert!(is_caught(false, "announced") && is_caught(true, "editor"));
+}
+
+#[test]
 fn a_fallen_revocation_excuses_a_warning_only_if_the_one_that_stands_follows_a_secret() {
     let warn = |follows_a_secret: bool| {
         breaches(Promise::Told, |stage| {
@@ -489,7 +519,7 @@ fn broken_before_the_repeat(lie: impl FnOnce(&mut Stage)) -> Vec<Promise> {
 
 #[test]
 fn a_loss_may_be_accepted_only_by_a_laptop_that_the_record_shows_to_have_had_one() {
-    let ann = Stage(WITH_RARE_STEPS.clone()).create().by;
+    let ann = Stage(WITH_RARE_STEPS.to_vec()).create().by;
     let by_ann = |stage: &mut Stage| stage.add(&ann, Event::AcceptingLoss);
     assert_eq!(broken_before_the_repeat(by_ann), []);
     let by_a_colleague = |stage: &mut Stage| {
@@ -697,11 +727,16 @@ fn an_honest_person_who_is_accused_or_turned_away_is_caught() {
         let peer = stage.last().0;
         stage.reread(|reading| reading.status.alerts.push(alert("heavy_writer", &peer)));
     };
+    let offer_to_remove = |stage: &mut Stage| {
+        let remedy = serde_json::json!({"revoke": {"who": stage.last().0}});
+        stage.reread(|it| it.status.alerts.push(Alert { remedy, ..alert("heavy_writer", "mal") }));
+    };
     let turn_away = |stage: &mut Stage| {
         let (person, stuck) = (Person { key: stage.last().0 }, Some("no room".into()));
         stage.reread(|it| it.status.peers.push(Partner { person, state: String::new(), stuck }));
     };
     assert!(breaches(Promise::Blameless, accuse) > 0);
+    assert!(breaches(Promise::Blameless, offer_to_remove) > 0);
     assert!(breaches(Promise::Blameless, turn_away) > 0);
 }
 
@@ -982,7 +1017,7 @@ fn a_link_to_a_colleagues_address_that_was_never_on_those_words_is_caught() {
 #[test]
 fn a_link_to_a_rivals_address_that_answers_no_choice_is_caught() {
     let breaches_if_it_was = |instead: fn(Request) -> Option<Event>| {
-        let mut record = WITH_RARE_STEPS.clone();
+        let mut record = WITH_RARE_STEPS.to_vec();
         let is_choice = |it: &Entry| matches!(it.event, Event::Signed(Request::Choose(_), _));
         let choice = record.remove(record.iter().rposition(is_choice).unwrap());
         let Event::Signed(request, _) = choice.event else { unreachable!() };

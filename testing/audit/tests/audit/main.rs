@@ -3,17 +3,16 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic as the test may")]
 
 mod doctored;
+mod run;
 mod theft;
 
-use std::{fs, path::Path, sync::LazyLock};
+use std::sync::LazyLock;
 
+use run::Run;
 use tideline_audit::{
-    checker::{self, Promise, Report},
-    record::{self, Entry, Event},
-    recorder::{
-        Recorder,
-        storm::{self, Settings},
-    },
+    checker::Promise,
+    record::{Entry, Event},
+    recorder::storm::Settings,
 };
 
 const SMALL: Settings = Settings {
@@ -28,50 +27,29 @@ const SMALL: Settings = Settings {
     has_snapshots: false,
 };
 
-static RECORD: LazyLock<Vec<Entry>> =
-    LazyLock::new(|| record("drill", 1, Settings { drill: true, hubs: 2, ..SMALL }));
+static DRILL: LazyLock<Run> =
+    LazyLock::new(|| Run::of("drill", 1, Settings { drill: true, hubs: 2, ..SMALL }));
+static RECORD: LazyLock<&[Entry]> = LazyLock::new(|| &DRILL.record);
 
-static WITH_RARE_STEPS: LazyLock<Vec<Entry>> = LazyLock::new(|| {
-    record("rare-steps", 1, Settings { drill: true, has_rare_steps: true, ..SMALL })
+static RARE_DRILL: LazyLock<Run> = LazyLock::new(|| {
+    Run::of("rare-steps", 1, Settings { drill: true, has_rare_steps: true, ..SMALL })
 });
-
-fn record(name: &str, seed: u64, settings: Settings) -> Vec<Entry> {
-    record_by(storm::run, name, seed, settings)
-}
-
-/// The record stays until the next run, so that a failure can be looked into.
-fn record_by(recorder: Recorder, name: &str, seed: u64, settings: Settings) -> Vec<Entry> {
-    let directory = tempfile::tempdir().unwrap();
-    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("audit-{name}.jsonl"));
-    fs::write(&path, []).unwrap();
-    recorder(settings, seed, directory.path(), &path).unwrap();
-    record::load(&[path]).unwrap()
-}
-
-fn assert_kept(record: &[Entry], kinds_of_event: &[&str]) -> Report {
-    let report = checker::check(record).unwrap();
-    assert!(
-        report.broken().is_empty(),
-        "{}\n{report:?}",
-        checker::diagnose(record, &report).unwrap()
-    );
-    for &kind in kinds_of_event {
-        assert!(report.events.contains_key(kind), "the run had no {kind}: {report:#?}");
-    }
-    report
-}
+static WITH_RARE_STEPS: LazyLock<&[Entry]> = LazyLock::new(|| &RARE_DRILL.record);
 
 #[test]
 fn a_drill_puts_every_promise_to_the_test_and_each_is_kept() {
     let kinds = ["cut", "link", "choose", "contest", "confirm", "start with a snapshot"];
-    let report = assert_kept(&RECORD, &kinds);
-    assert_eq!(report.untested(), [], "{report:#?}");
+    let report = DRILL.assert_kept(&kinds);
+    assert_eq!(report.untested(), [], "see {}: {report:#?}", *DRILL);
+    DRILL.discard();
 }
 
 #[test]
 fn work_that_is_withheld_for_a_lost_removal_arrives_once_that_is_repeated() {
-    assert!(WITH_RARE_STEPS.iter().any(|it| matches!(it.event, Event::Repeating)));
-    assert_kept(&WITH_RARE_STEPS, &[]);
+    let is_repeated = WITH_RARE_STEPS.iter().any(|it| matches!(it.event, Event::Repeating));
+    assert!(is_repeated, "no removal was repeated: see {}", *RARE_DRILL);
+    RARE_DRILL.assert_kept(&[]);
+    RARE_DRILL.discard();
 }
 
 const IN_A_STORM: [&str; 7] =
@@ -101,7 +79,9 @@ const NOT_WAITED_FOR: [Promise; 12] = [
 #[test]
 fn every_promise_is_kept_through_faults_and_attacks() {
     let is_telling = |seed| {
-        let untested = assert_kept(&record("storm", seed, SMALL), &IN_A_STORM).untested();
+        let run = Run::of("storm", seed, SMALL);
+        let untested = run.assert_kept(&IN_A_STORM).untested();
+        run.discard();
         eprintln!("a storm left untested: {untested:?}");
         untested.iter().all(|it| NOT_WAITED_FOR.contains(it))
     };
@@ -110,5 +90,7 @@ fn every_promise_is_kept_through_faults_and_attacks() {
 
 #[test]
 fn every_promise_is_kept_through_faults_and_attacks_with_a_hub() {
-    assert_kept(&record("storm-with-a-hub", 1, Settings { hubs: 1, ..SMALL }), &IN_A_STORM);
+    let run = Run::of("storm-with-a-hub", 1, Settings { hubs: 1, ..SMALL });
+    run.assert_kept(&IN_A_STORM);
+    run.discard();
 }

@@ -6,7 +6,7 @@ use tideline_audit::{
     recorder::{storm::Settings, theft},
 };
 
-use crate::{SMALL, assert_kept, record_by};
+use crate::{Run, SMALL};
 
 fn last_reading<'a>(record: &'a mut [Entry], peer: &str) -> &'a mut Reading {
     let readings = record.iter_mut().filter(|it| it.peer == peer);
@@ -19,9 +19,9 @@ fn last_reading<'a>(record: &'a mut [Entry], peer: &str) -> &'a mut Reading {
 
 #[test]
 fn stewards_remove_a_thief_and_a_leaver_amid_faults_and_each_lie_about_that_is_caught() {
-    let record = record_by(theft::run, "theft", 1, Settings { hubs: 1, ..SMALL });
-    let report = assert_kept(&record, &["insert"]);
-    assert_eq!(report.untested(), [], "{report:#?}");
+    let run = Run::by(theft::run, "theft", 1, Settings { hubs: 1, ..SMALL });
+    let (report, record) = (run.assert_kept(&["insert"]), &run.record);
+    assert_eq!(report.untested(), [], "see {run}: {report:#?}");
 
     let cards = record.iter().find_map(|entry| match &entry.event {
         Event::Theft(Theft::Cards(cards)) => Some(cards),
@@ -42,4 +42,19 @@ fn stewards_remove_a_thief_and_a_leaver_amid_faults_and_each_lie_about_that_is_c
     assert_caught(Promise::Strikes, desktop, &|it| _ = it.roster.members.remove(spare));
     assert_caught(Promise::Strikes, desktop, &|it| _ = it.roster.removed.remove(stolen));
     assert_caught(Promise::Strikes, stolen, &|it| it.text.push(latest));
+
+    // Every member counts what the thief typed last, so their texts still agree.
+    let unaware = record.iter().rev().find_map(|entry| match entry.event {
+        Event::Signed(Request::Insert(_, token), _) if entry.peer == *stolen => Some(token),
+        _ => None,
+    });
+    let mut doctored = record.clone();
+    for member in last_reading(&mut record.clone(), desktop).roster.members.keys() {
+        if record.iter().any(|it| it.peer == *member) {
+            last_reading(&mut doctored, member).text.extend(unaware);
+        }
+    }
+    let verdict = &checker::check(&doctored).unwrap().promises[&Promise::Strikes];
+    assert!(verdict.examples.iter().any(|it| it.contains("after its author's removal")));
+    run.discard();
 }
