@@ -180,6 +180,7 @@ impl Peer {
         damage::expect_inventoried_logs(&home)?;
         // A full disk must not stop a start, and the next one tries again.
         _ = home.heed_earlier_anchors();
+        record::FACTS_OF_A_HOME.into_iter().for_each(|fact| _ = home.records().mend(fact));
         let slot =
             |id| (id, Slot { summary: Summary::load(&home, id).map(Arc::new), ..Slot::default() });
         let dossiers = home.dossiers()?.into_iter().map(OpId).map(slot).collect();

@@ -52,3 +52,9 @@ impl Status {
         system::status_at(path)
     }
 }
+
+/// Something that differs each time that the volume with this folder is mounted, where file numbers begin again
+/// then. Elsewhere it is empty.
+pub fn mounting(folder: &Path) -> Vec<u8> {
+    system::mounting(folder).unwrap_or_default()
+}

@@ -7,12 +7,20 @@
 //!
 //! Some tools change that time in the original while they back it up, by putting back its time of access or
 //! by linking to it. So the anchor also holds the witness's *identity*, which they leave alone, and either will do.
+//!
+//! FAT and exFAT keep no change time, and give the time of writing for it, which every tool puts back. There only
+//! the identity will do.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tideline_platform::identity::Status;
+use tideline_platform::identity::{self, Status};
 
-use crate::{DossierId, Error, Home, HomePath, Record, Records, error::At, record};
+use crate::{
+    DossierId, Durability, Error, Home, HomePath, Record, Records, error::At, files::Draft, record,
+};
+
+/// More than the two seconds to which FAT rounds a time.
+const BACKDATING: Duration = Duration::from_secs(4);
 
 /// The first two take turns, so that a crash always leaves the one that the anchor names.
 const WITNESSES: [Record; 3] = [record::WITNESS.of("0"), record::WITNESS.of("1"), REUSED_WITNESS];
@@ -43,6 +51,11 @@ fn identity(file: &Status) -> Option<Vec<u8>> {
     is_known.then(|| [birth(file), written].concat())
 }
 
+/// Says that a file was written a little while ago, so that a real change time differs from that.
+fn backdate(draft: &Draft) -> std::io::Result<()> {
+    draft.file().set_modified(SystemTime::now().checked_sub(BACKDATING).unwrap_or(UNIX_EPOCH))
+}
+
 /// Whether some records are where they were written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Provenance {
@@ -71,8 +84,11 @@ impl Records {
         let old = self.witness().unwrap_or(1);
         let new = WITNESSES[usize::from(old == 0)];
         let renewed = self.disown_links(new).and_then(|()| {
-            self.put(new, &serial.to_le_bytes())?;
-            let both = |it| [change_time(&it), identity(&it).unwrap_or_default()].concat();
+            let (draft, path) = self.draft(new, &serial.to_le_bytes())?;
+            // Where no time can be set, no tool can put one back.
+            _ = backdate(&draft);
+            draft.publish(&path, Durability::Durable).at(&path)?;
+            let both = |it| [change_time(&it), self.identity(&it).unwrap_or_default()].concat();
             self.put(record::ANCHOR, &self.status(new)?.map(both).unwrap_or_default())
         });
         if let Err(error) = renewed {
@@ -114,10 +130,30 @@ impl Records {
     fn witness(&self) -> Option<usize> {
         let anchor = self.get(record::ANCHOR).ok()??;
         let agrees = |file: Status| {
-            anchor.starts_with(&change_time(&file))
-                || identity(&file).is_some_and(|it| anchor.ends_with(&it))
+            anchor.starts_with(&change_time(&file)) && self.has_change_time(&file)
+                || self.identity(&file).is_some_and(|it| anchor.ends_with(&it))
         };
         WITNESSES.iter().position(|&it| self.status(it).ok().flatten().is_some_and(agrees))
+    }
+
+    /// Whether a file's change time is more than its time of writing. If the two are equal, the volume is tried.
+    fn has_change_time(&self, file: &Status) -> bool {
+        let is_false = || {
+            let draft = Draft::beside(&self.directory.join("times")).ok()?;
+            let tried = backdate(&draft).and_then(|()| draft.path().status()).ok()?;
+            Some(tried.changed_at == tried.written_at)
+        };
+        file.changed_at != file.written_at || is_false() != Some(true)
+    }
+
+    /// A witness's [identity]. A volume that keeps neither a change time nor a time of birth leaves only the number,
+    /// which tells one file from another until the volume is closed.
+    fn identity(&self, file: &Status) -> Option<Vec<u8>> {
+        identity(file).or_else(|| {
+            let folder =
+                self.directory.for_reading().ok().filter(|_| !self.has_change_time(file))?;
+            Some([birth(file), identity::mounting(&folder)].concat())
+        })
     }
 }
 
@@ -126,8 +162,7 @@ impl Home {
     pub fn anchor(&self, dossier: &DossierId, serial: u32) -> Result<(), Error> {
         self.dossier_records(dossier).anchor_at(serial)?;
         if !self.was_anchored(dossier) {
-            // A disk with no room for this must not keep the dossier's own anchor from counting.
-            _ = self.note_new_dossier();
+            self.note_new_dossier()?;
         }
         let path = self.anchored_path(dossier);
         path.create().map(drop).at(&path)

@@ -172,6 +172,12 @@ impl Writer {
         bytes.chunks(PART_BYTES).try_for_each(|part| self.write_part(part)).at(&*self.path)
     }
 
+    /// The name that it will have once it is finished.
+    pub fn name(&self, kind: FileKind) -> String {
+        let whole = self.path.with_extension(kind.extension());
+        whole.file_name().unwrap_or_default().display().to_string()
+    }
+
     /// Makes it durable.
     pub fn finish(mut self, kind: FileKind) -> Result<Finished, Error> {
         let whole = self.path.with_extension(kind.extension());
@@ -183,8 +189,7 @@ impl Writer {
             self.file.metadata()
         };
         let bytes = finish().at(&*whole)?.len();
-        let name = whole.file_name().unwrap_or_default().display().to_string();
-        Ok(Finished { name, bytes, hash: self.hasher.finalize().to_string() })
+        Ok(Finished { name: self.name(kind), bytes, hash: self.hasher.finalize().to_string() })
     }
 
     fn write_part(&mut self, part: &[u8]) -> io::Result<()> {

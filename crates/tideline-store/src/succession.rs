@@ -84,7 +84,15 @@ impl Home {
 
     /// Makes sure that a backup which lacks a new dossier is known for a copy, even if it is put back in place.
     pub(crate) fn note_new_dossier(&self) -> Result<(), Error> {
-        self.note_folder().and_then(|()| self.renew_witness())
+        let renewed = self.note_folder().and_then(|()| self.renew_witness());
+        let path = self.folder().join(WITNESS);
+        // With no room for another, it is enough that the backup's witness is gone. The next opening makes one.
+        match renewed {
+            Err(_) if self.is_witness_original() != Some(false) => {
+                files::if_present(path.remove()).and_then(|_| path.sync_parent()).at(&path)
+            }
+            renewed => renewed,
+        }
     }
 
     fn renew_witness(&self) -> Result<(), Error> {

@@ -177,7 +177,9 @@ fn a_founders_copy_that_an_earlier_release_left_listening_passes_its_backups() -
     ann.run("edit d notes --at 8 --insert ' turns'")?;
     // Version 0.3.0 did not write this.
     let id = ann.field("status d", "dossier")?;
-    fs::remove_file(ann.home().join(format!("records/{id}.matched.record")))?;
+    for name in ["matched", "matched-copy"] {
+        fs::remove_file(ann.home().join(format!("records/{id}.{name}.record")))?;
+    }
     assert_eq!(nightly(&sandbox, &ann, &ann, "monday")?, ("whole".into(), true));
     Ok(())
 }

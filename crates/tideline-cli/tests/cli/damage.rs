@@ -308,7 +308,9 @@ fn a_colleagues_stranded_work_is_named_and_is_restored_once_though_the_record_is
     let restored = ann.json(&format!("restore d {option}"))?;
     ann.run(&format!("edit d {} --at 0 --insert Corrected", restored["documents"][0]))?;
     let (id, listed) = (ann.field("status d", "dossier")?, ann.run("list d")?);
-    fs::remove_file(ann.home().join(format!("records/{id}.recovered-documents.record")))?;
+    for name in ["recovered-documents", "recovered-documents-copy"] {
+        fs::remove_file(ann.home().join(format!("records/{id}.{name}.record")))?;
+    }
     refusal(&ann, &format!("restore d {option}"))?;
     assert_eq!(ann.run("list d")?, listed);
     Ok(())

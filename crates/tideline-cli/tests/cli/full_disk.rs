@@ -72,13 +72,15 @@ fn a_hub_starts_on_a_full_disk_and_hands_out_what_it_holds() -> Result<()> {
 
 #[test]
 fn it_starts_too_if_its_port_is_not_on_record_or_its_mailboxes_are_damaged() -> Result<()> {
-    for spoilt in ["records/hub-port.record", "mailboxes.db"] {
+    for spoilt in
+        [&["records/hub-port.record", "records/hub-port-copy.record"][..], &["mailboxes.db"]]
+    {
         let sandbox = Sandbox::new()?;
         drop(HubProcess::start(&sandbox, "hub")?);
         let home = sandbox.path().join("hub");
         // Closing the file moves all that its write-ahead log holds into it.
         rusqlite::Connection::open(home.join("mailboxes.db"))?.execute_batch("VACUUM")?;
-        std::fs::write(home.join(spoilt), [7; 512])?;
+        spoilt.iter().try_for_each(|file| std::fs::write(home.join(file), [7; 512]))?;
         let disk = Disk::new(&home, &sandbox.path().join("control"))?;
         disk.set_full(true)?;
         let hub = HubProcess::start_on_loopback(&sandbox, "hub", |command| disk.attach(command))?;

@@ -15,6 +15,11 @@ impl<'a> View<'a> {
         self.settings().of_hubs().filter_map(|op| self.hub_of(op).filter(|it| it.1).map(|it| it.0))
     }
 
+    /// The addresses of those that they have dropped.
+    pub fn dropped_hubs(&self) -> impl Iterator<Item = &'a str> {
+        self.settings().of_hubs().filter_map(|op| self.hub_of(op).filter(|it| !it.1).map(|it| it.0))
+    }
+
     /// The addresses that no file of this version can leave out, since an earlier release signed them.
     pub fn exposed_hubs(&self) -> BTreeSet<&'a str> {
         let held = self.dossier.catalogue.admin_settings.iter().filter(|&&op| self.holds(op));

@@ -32,8 +32,10 @@ pub(super) struct Awaited {
     broken_off: Vec<Shown>,
     /// By the catch-ups that are under way. It is on record, and so counts if this process is killed.
     underway: BTreeMap<Key, Vec<Name>>,
-    /// What the record holds.
+    /// What the record holds of the first.
     saved: Vec<Shown>,
+    /// And of the second.
+    saved_underway: Vec<Shown>,
     /// What the reserve holds, if there is one.
     reserved: Option<Vec<Shown>>,
 }
@@ -53,14 +55,33 @@ fn encode(shown: &[Shown]) -> Vec<u8> {
     bytes
 }
 
+/// Makes a record that holds `saved` hold `shown`, and gives those of them that it still lacks.
+fn save(
+    records: &Records,
+    record: Record,
+    shown: Vec<Shown>,
+    saved: &mut Vec<Shown>,
+) -> Vec<Shown> {
+    if *saved != shown
+        && let Err(error) = records.put(record, &encode(&shown))
+    {
+        tracing::debug!(%error, "not all the work that is awaited could be saved");
+        return shown.into_iter().filter(|it| !saved.contains(it)).collect();
+    }
+    *saved = shown;
+    Vec::new()
+}
+
 impl Awaited {
     pub fn read(records: &Records) -> Self {
         let (saved, reserved) = (
             read(records, record::AWAITED).unwrap_or_default(),
             read(records, record::AWAITED_RESERVE),
         );
-        let broken_off = saved.iter().chain(reserved.iter().flatten()).copied().collect();
-        Self { broken_off, underway: BTreeMap::new(), saved, reserved }
+        let saved_underway = read(records, record::AWAITED_UNDERWAY).unwrap_or_default();
+        let all = saved.iter().chain(&saved_underway).chain(reserved.iter().flatten());
+        let broken_off = all.copied().collect();
+        Self { broken_off, underway: BTreeMap::new(), saved, saved_underway, reserved }
     }
 }
 
@@ -131,28 +152,21 @@ impl OpenDossier {
 
     /// Brings the record up to date. Work that has come must leave it, or it would seem to be missing once it is set aside.
     pub(super) fn save_awaited(&mut self) {
-        let Awaited { broken_off, underway, saved, .. } = &self.awaited;
-        let underway =
-            underway.iter().flat_map(|(&by, names)| names.iter().map(move |&it| (by, it)));
-        let all = broken_off.iter().copied().chain(underway);
-        let shown = Vec::from_iter(all.filter(|it| self.is_missing(&it.1)).take(MOST_NAMES));
         if !self.has_log() {
             return;
         }
-        if *saved == shown {
-            return self.reserve_awaited(Vec::new());
-        }
-        match self.records().put(record::AWAITED, &encode(&shown)) {
-            Ok(()) => {
-                self.awaited.saved = shown;
-                self.reserve_awaited(Vec::new());
-            }
-            Err(error) => {
-                tracing::debug!(%error, "not all the work that is awaited could be saved");
-                let unsaved = shown.into_iter().rev().filter(|it| !saved.contains(it));
-                self.reserve_awaited(unsaved.take(RESERVE_NAMES).collect());
-            }
-        }
+        let Awaited { broken_off, underway, .. } = &self.awaited;
+        let underway =
+            underway.iter().flat_map(|(&by, names)| names.iter().map(move |&it| (by, it)));
+        let [broken_off, underway] = [broken_off.clone(), underway.collect()].map(|all| {
+            Vec::from_iter(all.into_iter().filter(|it| self.is_missing(&it.1)).take(MOST_NAMES))
+        });
+        let (records, Awaited { saved, saved_underway, .. }) = (self.records(), &mut self.awaited);
+        let mut unsaved = save(&records, record::AWAITED, broken_off, saved);
+        // A sync that has just ended stays on record as under way until it is on record as broken off.
+        let underway = [underway, unsaved.clone()].concat().into_iter().take(MOST_NAMES).collect();
+        unsaved.extend(save(&records, record::AWAITED_UNDERWAY, underway, saved_underway));
+        self.reserve_awaited(unsaved.into_iter().rev().take(RESERVE_NAMES).collect());
     }
 
     /// Makes the reserve hold these. With none, it keeps room for the day when the disk is full.

@@ -16,7 +16,7 @@ use tideline_core::{
 };
 use tideline_mailbox::limits::FORMER_HUB_S;
 use tideline_net::Hub;
-use tideline_store::{Records, record};
+use tideline_store::{Found, Records, record};
 
 use crate::limits;
 
@@ -41,18 +41,33 @@ impl InUse {
 impl HubsInUse {
     /// Those that were last saved.
     pub fn load(records: &Records) -> Self {
-        let bytes = records.get(record::HUBS_IN_USE).ok().flatten().unwrap_or_default();
+        Self::read(records).unwrap_or_default()
+    }
+
+    /// The same, unless the disk has damaged them or will not read them.
+    pub fn read(records: &Records) -> Option<Self> {
+        let bytes = match records.find(record::HUBS_IN_USE).ok()? {
+            Found::Absent => return Some(Self::default()),
+            Found::Intact(bytes) => bytes,
+            Found::Damaged => return None,
+        };
         let read = |from: &mut Reader| -> Result<_, Malformed> {
             let address = from.text(usize::MAX, "a hub")?.into();
             Ok(InUse { address, dropped_at_s: from.option(Reader::number)? })
         };
-        Self(Reader::new(&bytes).list(usize::MAX, "hubs", read).unwrap_or_default())
+        Reader::new(&bytes).list(usize::MAX, "hubs", read).ok().map(Self)
+    }
+
+    /// All that the history shows may be in use, though it no longer lists them.
+    fn all_dropped(view: &View) -> Self {
+        let dropped = view.dropped_hubs().filter(|it| it.parse::<Hub>().is_ok());
+        Self(dropped.map(|it| InUse { address: it.into(), dropped_at_s: None }).collect())
     }
 
     /// Saves those that a new copy `starts_from`, unless some have been saved. A removal that is later
     /// overruled may have taken them off the list that it came with.
     pub fn begin<'a>(records: &Records, starts_from: impl FnOnce() -> Vec<&'a str>) {
-        if !matches!(records.get(record::HUBS_IN_USE), Ok(None)) {
+        if records.contains(record::HUBS_IN_USE).unwrap_or(true) {
             return;
         }
         let in_use = |address: &str| InUse { address: address.into(), dropped_at_s: None };
@@ -71,7 +86,8 @@ impl HubsInUse {
         now_s: u32,
     ) -> Self {
         let listed = view.hubs().filter(|it| it.parse::<Hub>().is_ok()).take(limits::HUBS);
-        let (listed, saved) = (Vec::from_iter(listed), Self::load(records));
+        let (listed, readable) = (Vec::from_iter(listed), Self::read(records));
+        let saved = readable.clone().unwrap_or_else(|| Self::all_dropped(view));
         let mut hubs = saved.0.clone();
         // A hub can also leave the list with no drop, by being crowded out of it.
         let is_list_shared = listed.iter().filter_map(|it| view.setting_of_hub(it)).all(&is_shared);
@@ -98,7 +114,8 @@ impl HubsInUse {
         let new = listed.into_iter().filter(|it| saved.0.iter().all(|hub| hub.address != *it));
         hubs.extend(new.map(|address| InUse { address: address.into(), dropped_at_s: None }));
         let reviewed = Self(hubs);
-        if reviewed != saved {
+        // What the disk has only failed to read must not be written over.
+        if readable.as_ref() != Some(&reviewed) && records.get(record::HUBS_IN_USE).is_ok() {
             // If the disk is full, the next review comes to the same from what was saved before.
             _ = records.put(record::HUBS_IN_USE, &reviewed.encode());
         }

@@ -13,19 +13,27 @@ use tideline_store::{Records, record};
 use crate::OpenDossier;
 
 /// The hubs at which work was missed, or word of a removal waits for its past, whether or not they are in use.
-pub(super) struct UnsettledHubs(BTreeSet<Key>);
+pub(super) struct UnsettledHubs {
+    keys: BTreeSet<Key>,
+    is_saved: bool,
+}
 
 impl UnsettledHubs {
     pub fn read(records: &Records) -> Self {
         let bytes = records.get(record::UNSETTLED_HUBS).ok().flatten().unwrap_or_default();
-        Self(bytes.as_chunks().0.iter().copied().map(Key).collect())
+        Self { keys: bytes.as_chunks().0.iter().copied().map(Key).collect(), is_saved: true }
     }
 
-    /// Adds a hub or takes it off. If that cannot be saved, it holds until the dossier is closed.
+    pub fn keys(&self) -> BTreeSet<Key> {
+        self.keys.clone()
+    }
+
+    /// Adds a hub or takes it off. If that cannot be saved, the next call tries again.
     pub fn set(&mut self, records: &Records, hub: Key, is_unsettled: bool) {
-        if if is_unsettled { self.0.insert(hub) } else { self.0.remove(&hub) } {
-            _ = records
-                .put(record::UNSETTLED_HUBS, &Vec::from_iter(self.0.iter().flat_map(|it| it.0)));
+        let is_news = if is_unsettled { self.keys.insert(hub) } else { self.keys.remove(&hub) };
+        if is_news || !self.is_saved {
+            let bytes = Vec::from_iter(self.keys.iter().flat_map(|it| it.0));
+            self.is_saved = records.put(record::UNSETTLED_HUBS, &bytes).is_ok();
         }
     }
 }
@@ -97,7 +105,7 @@ impl OpenDossier {
     /// Takes what colleagues have said at a `hub` that has just been read for their answers at the others.
     pub(super) fn pass_on_answers(&mut self, hub: Key) {
         let records = self.records();
-        for key in self.unsettled_hubs.0.clone().into_iter().filter(|&key| key != hub) {
+        for key in self.unsettled_hubs.keys().into_iter().filter(|&key| key != hub) {
             let mut unsettled = std::mem::take(self.mailboxes.get(key, &records, &self.replica));
             let read = self.mailboxes.get(hub, &records, &self.replica);
             let is_news = unsettled.note_answers_at(hub, read, &self.replica);
@@ -110,7 +118,7 @@ impl OpenDossier {
 
     /// Whether this copy may lack work of which nobody will ask at `hub`. At a listed one, colleagues do.
     pub(super) fn lacks_work_apart_from(&mut self, hub: Key) -> bool {
-        let (records, unsettled) = (self.records(), self.unsettled_hubs.0.clone());
+        let (records, unsettled) = (self.records(), self.unsettled_hubs.keys());
         let listed = if unsettled.is_empty() { BTreeSet::new() } else { self.listed_hubs() };
         let mut former = unsettled.into_iter().filter(|key| *key != hub && !listed.contains(key));
         self.is_short_backup()
@@ -123,7 +131,7 @@ impl OpenDossier {
     pub(super) fn heed_waiting_notices(&mut self) {
         let (records, now) = (self.records(), self.peer.now());
         self.unsettled_hubs
-            .0
+            .keys
             .iter()
             .for_each(|&key| _ = self.mailboxes.get(key, &records, &self.replica));
         self.mailboxes.loaded().for_each(|it| it.heed_waiting_notices(&mut self.replica, now));
@@ -138,6 +146,6 @@ impl OpenDossier {
     }
 
     fn hubs_on_account(&self) -> BTreeSet<Key> {
-        &self.hubs_in_use() | &self.unsettled_hubs.0
+        &self.hubs_in_use() | &self.unsettled_hubs.keys
     }
 }

@@ -21,7 +21,7 @@ pub enum Lack {
     RestOfFirstCopy,
     /// An earlier version may have accepted half a first copy, and nothing shows that the rest has come.
     FirstMatch,
-    /// The copy was made from a backup that awaited work, and could not name it.
+    /// The copy was made from a backup that awaited work and could not name it, or has lost its record of what it awaited.
     RestOfBackup,
     /// This member showed work in a sync that did not bring it.
     Shown(Key),

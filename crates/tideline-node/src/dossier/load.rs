@@ -21,6 +21,7 @@ impl OpenDossier {
         peer.home().finish_discarding(&id.0)?;
         let mut log = peer.home().log(&id.0)?;
         let records = peer.home().dossier_records(&id.0);
+        let lost_facts = super::facts::review(&records)?;
         let mut read = |mut loader: Loader| {
             let damage = log.load(|position, block| loader.block(position, block));
             damage.map(|damage| (loader, damage))
@@ -73,6 +74,9 @@ impl OpenDossier {
             damage_records.proofs.recall(&mut replica, peer.now());
             notice_records.recall(&mut replica, peer.now());
         }
+        if lost_facts.stranded_work {
+            replica.note_unlisted_loss();
+        }
         let provenance = records.provenance();
         // A log that has lost its anchor or its latest inventory may have lost a notice with them.
         let was_anchored = peer.home().was_anchored(&id.0);
@@ -119,6 +123,7 @@ impl OpenDossier {
             mailboxes: Mailboxes::default(),
             unsettled_hubs: super::gaps::UnsettledHubs::read(&records),
             matched: super::matched::read(&records),
+            synced_at_s: super::last_synced::read(&records),
             awaited: Awaited::read(&records),
             inheritance: None,
             own_bars: Default::default(),
@@ -135,7 +140,12 @@ impl OpenDossier {
             open.damage_records.save_inventory(&mut open.replica);
         }
         open.review_bars();
+        if lost_facts.awaited_work && open.await_unnamed().is_ok() {
+            // What is left only has the next load begin that wait again.
+            _ = super::facts::clear_awaited(&open.records(), &mut open.unsettled_hubs);
+        }
         open.save_awaited();
+        open.note_synced(|_| false);
         open.begin_matched(was_listening);
         open.heed_waiting_notices();
         open.peer.take_stock_of_blobs(id);

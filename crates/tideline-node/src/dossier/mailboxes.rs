@@ -8,7 +8,7 @@ use tideline_mailbox::{
     Visit, VisitError,
 };
 use tideline_net::Hub;
-use tideline_store::{Records, record};
+use tideline_store::{Error, Found, Record, Records, record};
 use tideline_sync::{Access, Replica};
 
 use super::{
@@ -71,7 +71,33 @@ impl Mailboxes {
 
 /// The record of the mailbox at the hub with this key, or nothing.
 pub(crate) fn saved_mailbox(records: &Records, hub: Key) -> Vec<u8> {
-    records.get(record::MAILBOX.of(&suffix(hub))).ok().flatten().unwrap_or_default()
+    let read = |family: Record| records.get(family.of(&suffix(hub))).ok().flatten();
+    read(record::OPEN_ACCOUNT).or_else(|| read(record::MAILBOX)).unwrap_or_default()
+}
+
+/// Has the account of an unsettled hub kept twice, and says whether it can be read at all.
+pub(super) fn secure_account(records: &Records, hub: Key) -> Result<bool, Error> {
+    let suffix = suffix(hub);
+    let account = record::OPEN_ACCOUNT.of(&suffix);
+    // With no room, what is there serves until the next load.
+    match (records.find(account)?, records.get(record::MAILBOX.of(&suffix))?) {
+        (Found::Intact(_), _) => _ = records.mend(account),
+        // An earlier version kept it as a cache.
+        (Found::Absent, Some(bytes)) => _ = records.put(account, &bytes),
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Saves a mailbox as a fact if its account `is_open`, and otherwise as a cache.
+fn write_mailbox(records: &Records, hub: Key, bytes: &[u8], is_open: bool) -> Result<(), Error> {
+    let suffix = suffix(hub);
+    let (account, cache) = (record::OPEN_ACCOUNT.of(&suffix), record::MAILBOX.of(&suffix));
+    let (own, other) = if is_open { (account, cache) } else { (cache, account) };
+    if records.get(own).ok().flatten().as_deref() != Some(bytes) {
+        records.put(own, bytes)?;
+    }
+    if records.contains(other)? { records.remove(other) } else { Ok(()) }
 }
 
 fn in_use_at_s(records: &Records, hub: Key) -> Option<u32> {
@@ -99,8 +125,8 @@ pub(crate) fn set_visit_doubted(records: &Records, hub: Key, is_doubted: bool) {
 
 /// Records that of every hub, since a restored home has forgotten whatever it saw after its backup.
 pub(super) fn doubt_all_visits(records: &Records) {
-    let hubs = records.suffixes(record::MAILBOX).unwrap_or_default();
-    hubs.iter().for_each(|it| save_doubt(records, it, true));
+    let hubs = [record::MAILBOX, record::OPEN_ACCOUNT].map(|it| records.suffixes(it));
+    hubs.iter().flatten().flatten().for_each(|it| save_doubt(records, it, true));
 }
 
 fn save_doubt(records: &Records, mailbox: &str, is_doubted: bool) {
@@ -110,7 +136,11 @@ fn save_doubt(records: &Records, mailbox: &str, is_doubted: bool) {
 }
 
 fn is_visit_doubted(records: &Records, hub: Key) -> bool {
-    records.get(record::DOUBTED_MAILBOX.of(&suffix(hub))).is_ok_and(|it| it == Some(vec![1]))
+    match records.find(record::DOUBTED_MAILBOX.of(&suffix(hub))) {
+        Ok(Found::Absent) => false,
+        Ok(Found::Intact(value)) => value == [1],
+        Ok(Found::Damaged) | Err(_) => true,
+    }
 }
 
 impl OpenDossier {
@@ -291,6 +321,7 @@ impl OpenDossier {
             self.pass_on_answers(hub);
         }
         self.review_short_backup_after_visit(hub);
+        self.note_synced(|_| has_listed);
         if self.is_unmatched()
             && self.mailboxes.get(hub, &records, &self.replica).has_matched(&self.replica)
         {
@@ -375,12 +406,20 @@ impl OpenDossier {
         let mailbox = self.mailboxes.get(hub, &records, &self.replica);
         let (bytes, is_unsettled) =
             (mailbox.encode(&self.replica), mailbox.is_unsettled(&self.replica));
-        let has_log = self.dossier().graph().end().0 > 0;
-        if has_log {
-            self.unsettled_hubs.set(&records, hub, is_unsettled);
+        let is_open = is_unsettled
+            || mailbox.signs_of_lack(&self.replica).iter().any(|it| it.0 != Uncollected::Unread);
+        if self.dossier().graph().end().0 == 0 {
+            return;
         }
-        if has_log && !self.replica.disk().is_full && saved_mailbox(&records, hub) != bytes {
-            _ = records.put(record::MAILBOX.of(&suffix(hub)), &bytes);
+        // A hub is listed only while its account is there to be read.
+        if !is_unsettled {
+            self.unsettled_hubs.set(&records, hub, false);
         }
+        if !self.replica.disk().is_full
+            && let Err(error) = write_mailbox(&records, hub, &bytes, is_open)
+        {
+            tracing::debug!(%error, "a mailbox could not be saved, and is tried again after the next visit");
+        }
+        self.unsettled_hubs.set(&records, hub, is_unsettled);
     }
 }

@@ -83,6 +83,7 @@ impl OpenDossier {
             self.note_rest_of_copy();
         }
         self.review_short_backup();
+        self.note_synced(|open| open.replica.peers().any(|it| open.replica.has_shown_the_same(it)));
         if has_permissions || is_inventory_due {
             // The inventory must not list a notice that a crash could still lose.
             self.keep_notices();

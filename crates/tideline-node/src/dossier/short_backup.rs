@@ -1,4 +1,5 @@
-//! A copy that is restored from a backup which awaited work goes on waiting for it.
+//! A copy that is restored from a backup which awaited work goes on waiting for it. So does one that has lost its
+//! record of what it awaited.
 //!
 //! Work that has no name may be anyone's. So the wait ends as one for a gap at a hub does: when all who can
 //! have written it have synced directly, or when colleagues have answered for it at a hub.
@@ -38,12 +39,14 @@ impl OpenDossier {
         if is_first || self.replica.must_listen() {
             self.adopt_awaited(shown);
         }
-        if is_first && has_unnamed {
-            self.records().remove(record::SHORT_BACKUP_ANSWERS)?;
-            self.records().put(record::SHORT_BACKUP, &self.encoded_tips())?;
-            self.short_backup = Some(ShortBackup::default());
-        }
-        Ok(())
+        if is_first && has_unnamed { self.await_unnamed() } else { Ok(()) }
+    }
+
+    /// Begins to wait for work that may be anyone's. If that cannot be saved, it holds until the dossier is closed.
+    pub(super) fn await_unnamed(&mut self) -> Result<(), Error> {
+        self.short_backup = Some(ShortBackup::default());
+        self.records().remove(record::SHORT_BACKUP_ANSWERS)?;
+        Ok(self.records().put(record::SHORT_BACKUP, &self.encoded_tips())?)
     }
 
     /// Whether this copy lacks work that its backup awaited, and could not name.

@@ -59,6 +59,7 @@ impl OpenDossier {
 
     /// Stops waiting for what the disk has lost. Whoever is barred stays so, unless told to `readmit`.
     pub fn accept_loss(&mut self, readmit: bool) -> Result<(), Error> {
+        super::facts::clear_stranded(&self.records())?;
         let accepted = self.damage_records.accept_loss(&mut self.replica, readmit, self.peer.now());
         self.notice_records.outdate(self.peer.now());
         self.keep_notices();

@@ -247,7 +247,7 @@ impl Summary {
     /// sync while saved edits went unsent.
     pub(crate) fn load(home: &Home, id: OpId) -> Option<Self> {
         let (saved_stamp, mut summary) = Self::read(home, id)?;
-        summary.hubs_in_use = HubsInUse::load(&home.dossier_records(&id.0));
+        summary.hubs_in_use = HubsInUse::read(&home.dossier_records(&id.0))?;
         // A restored dossier must be opened, and listen, before it says that it is in sync.
         let is_restored = home.dossier_records(&id.0).provenance() == Provenance::Copied;
         (saved_stamp == stamp(home, id) && !is_restored).then_some(summary)

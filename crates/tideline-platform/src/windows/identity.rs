@@ -62,6 +62,10 @@ pub fn status_of(file: &File) -> io::Result<Status> {
     })
 }
 
+pub fn mounting(_: &Path) -> io::Result<Vec<u8>> {
+    Ok(Vec::new())
+}
+
 /// This gets in the way of nobody else who has it open.
 fn open(path: &Path) -> io::Result<File> {
     File::options()

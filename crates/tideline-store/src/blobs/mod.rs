@@ -28,7 +28,7 @@ mod import;
 
 use std::{
     collections::HashSet,
-    io::{ErrorKind, Read},
+    io::{self, ErrorKind, Read},
     thread,
     time::SystemTime,
 };
@@ -227,7 +227,13 @@ impl Blobs {
         self.directory.make_folder().at(&self.directory)?;
         match there.link(&here) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            linked => linked.and_then(|()| here.sync_parent()).at(&here),
+            Ok(()) => here.sync_parent().at(&here),
+            // FAT and exFAT have no links.
+            Err(_) => {
+                let draft = Draft::beside(&self.drafts.join(id.to_string()))?;
+                there.open().and_then(|mut it| io::copy(&mut it, &mut draft.file())).at(&here)?;
+                draft.publish(&here, Durability::Durable).at(&here)
+            }
         }
     }
 

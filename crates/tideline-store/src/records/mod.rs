@@ -5,6 +5,7 @@ pub mod list;
 mod record;
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{self, Write},
     thread,
@@ -18,12 +19,23 @@ use crate::{
     HomePath,
     cipher::{Cipher, Trailer},
     error::{At, Error},
-    files::{self, Durability},
+    files::{self, Draft, Durability},
     keyring::Keyring,
 };
 
 /// How the names of the records begin that can be read without the key.
 pub(crate) const PUBLIC_PREFIX: &str = "public.";
+
+/// What there is of a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// It was never put, or has been removed.
+    Absent,
+    /// The value that was last put.
+    Intact(Vec<u8>),
+    /// It was put, and no copy of it can be read. That is not the same as having said nothing.
+    Damaged,
+}
 
 /// The records of a home or of one dossier. Names are lower-case letters, digits, `-` and `_`.
 ///
@@ -50,6 +62,28 @@ impl Records {
         outcome
     }
 
+    /// As [`Records::get`], but tells a damaged record from an absent one.
+    pub fn find(&self, record: Record) -> Result<Found, Error> {
+        // Asked first, so that a record which is put meanwhile is not taken for a damaged one.
+        let was_there = self.contains(record)?;
+        Ok(match self.get(record)? {
+            Some(value) => Found::Intact(value),
+            None if was_there && self.contains(record)? => Found::Damaged,
+            None => Found::Absent,
+        })
+    }
+
+    /// Writes a fact's second copy again from its first, or the first from the second, unless they agree. Nothing
+    /// else may be writing it.
+    pub fn mend(&self, fact: Record) -> Result<(), Error> {
+        let [first, second] = fact.copies();
+        match (self.get_copy(first)?, self.get_copy(second)?) {
+            (Some(value), other) if other.as_ref() != Some(&value) => self.put(second, &value),
+            (None, Some(value)) => self.put(first, &value),
+            _ => Ok(()),
+        }
+    }
+
     fn get_copy(&self, copy: Record) -> Result<Option<Vec<u8>>, Error> {
         let file_name = self.file_name(copy)?;
         let path = self.directory.join(&file_name);
@@ -70,17 +104,23 @@ impl Records {
         })
     }
 
-    /// Sets each copy of `record` to `value`. A copy for which this fails keeps its old value.
+    /// Sets each copy of `record` to `value`. Without room for all of them, none is changed.
     pub fn put(&self, record: Record, value: &[u8]) -> Result<(), Error> {
-        record.files().into_iter().try_for_each(|copy| {
-            let file_name = self.file_name(copy)?;
-            let path = self.directory.join(&file_name);
-            files::write(
-                &path,
-                &self.cipher(&file_name)?.encrypt(value).at(&path)?,
-                copy.durability,
-            )
-        })
+        let drafts = record.files().into_iter().map(|copy| self.draft(copy, value));
+        for (draft, path) in drafts.collect::<Result<Vec<_>, _>>()? {
+            draft.publish(&path, record.durability).at(&path)?;
+        }
+        Ok(())
+    }
+
+    /// A file with this value, and the path at which it is to be published.
+    pub(crate) fn draft(&self, copy: Record, value: &[u8]) -> Result<(Draft, HomePath), Error> {
+        let file_name = self.file_name(copy)?;
+        let path = self.directory.join(&file_name);
+        let bytes = self.cipher(&file_name)?.encrypt(value).at(&path)?;
+        let draft = Draft::beside(&path)?;
+        draft.file().write_all(&bytes).at(&path)?;
+        Ok((draft, path))
     }
 
     /// [Puts](Records::put) two records side by side, so that neither waits for the other's syncs.
@@ -157,7 +197,9 @@ impl Records {
 
     /// The suffix of each record of a `family`.
     pub fn suffixes(&self, family: Record) -> Result<Vec<String>, Error> {
-        Ok(self.names()?.iter().filter_map(|it| family.suffix_of(it)).map(String::from).collect())
+        let names = self.names()?;
+        let suffixes = BTreeSet::from_iter(names.iter().filter_map(|it| family.suffix_of(it)));
+        Ok(suffixes.into_iter().map(String::from).collect())
     }
 
     fn cipher(&self, file_name: &str) -> Result<Cipher, Error> {

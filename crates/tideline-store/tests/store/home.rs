@@ -1,12 +1,12 @@
 //! The key, the lock and the records.
 
-use std::{collections::BTreeSet, fs, thread, time::Duration};
+use std::{collections::BTreeSet, fs, path::Path, thread, time::Duration};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
 use tideline_disk_faults::flip_bytes;
-use tideline_store::{Error, Home, Record};
+use tideline_store::{Error, Found, Home, Record, record};
 
 use crate::fixture::*;
 
@@ -148,6 +148,27 @@ fn a_damaged_record_reads_as_absent() {
         records.put(Record::cache("name"), b"value").unwrap();
         flip_bytes(&root.path().join("records"), 1, &mut ChaCha8Rng::seed_from_u64(seed)).unwrap();
         assert_eq!(records.get(Record::durable("name")).unwrap(), None);
+    }
+}
+
+#[test]
+fn each_fact_outlives_either_copy_and_is_damaged_without_both() {
+    let families = [record::ATTACHED.of("a"), record::OPEN_ACCOUNT.of("a")];
+    for fact in [&record::FACTS_OF_A_HOME[..], &record::FACTS_OF_A_DOSSIER, &families].concat() {
+        let root = tempdir().unwrap();
+        let records = Home::open(root.path()).unwrap().records();
+        let files = fact.copies().map(|it| root.path().join(format!("records/{it}.record")));
+        assert_eq!(records.find(fact).unwrap(), Found::Absent);
+        records.put(fact, b"value").unwrap();
+        for spoil in [|it: &Path| fs::write(it, "rot"), |it: &Path| fs::remove_file(it)] {
+            for file in &files {
+                spoil(file).unwrap();
+                assert_eq!(records.find(fact).unwrap(), Found::Intact(b"value".into()), "{fact}");
+                records.mend(fact).unwrap();
+            }
+        }
+        files.iter().for_each(|it| fs::write(it, "rot").unwrap());
+        assert_eq!(records.find(fact).unwrap(), Found::Damaged, "{fact}");
     }
 }
 
