@@ -143,6 +143,7 @@ impl Loader {
 
     pub(crate) fn finish(mut self) -> (Dossier, BlockIndex, Soundness, Manifest) {
         self.soundness.note_held(self.dossier.graph());
+        self.soundness.note_stranded(&self.index.stranded);
         (self.dossier, self.index, self.soundness, self.manifest)
     }
 }

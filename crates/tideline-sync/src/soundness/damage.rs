@@ -41,6 +41,8 @@ pub struct Damage {
 #[derive(Debug, Default)]
 pub(super) struct Loss {
     pub lacking: Inventory,
+    /// Whether the load found that the disk has lost any block.
+    has_lost_blocks: bool,
 }
 
 impl Loss {
@@ -50,7 +52,19 @@ impl Loss {
         // There may have been a removal among them.
         inventory.rollback.must_listen |= has_unlisted_blocks;
         inventory.has_unlisted_blocks |= has_unlisted_blocks;
-        Self { lacking: inventory }
+        Self { lacking: inventory, has_lost_blocks: intact_from > 0 }
+    }
+
+    /// Stranded blocks are saved work, though no tip leads to them. So it is a new loss if one has gone.
+    pub fn note_stranded(&mut self, stranded: &[Stranded]) {
+        let is_short = self.given_up_among(stranded).len() < self.lacking.given_up.len();
+        self.lacking.has_unlisted_blocks |= is_short && self.has_lost_blocks;
+    }
+
+    /// The digests of those `blocks` that the user has given up waiting for, in order.
+    fn given_up_among(&self, blocks: &[Stranded]) -> Vec<Digest> {
+        let found = BTreeSet::from_iter(blocks.iter().map(|it| it.digest));
+        self.lacking.given_up.iter().copied().filter(|it| found.contains(it)).collect()
     }
 
     /// The tips that are missing.
@@ -182,7 +196,7 @@ impl<D: Disk> Replica<D> {
             rollback: self.soundness.rollback.clone(),
             is_incomplete: !self.is_complete,
             has_unlisted_blocks: lacking.has_unlisted_blocks,
-            given_up: lacking.given_up.clone(),
+            given_up: self.soundness.loss.given_up_among(&self.index.stranded),
         }
     }
 

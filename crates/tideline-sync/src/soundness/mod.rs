@@ -29,7 +29,7 @@ pub use self::{
     rollback::EarlierCopies,
 };
 use self::{damage::Loss, lost_notices::is_held, rollback::Rollback};
-use crate::{CopyState, Disk, Position, Replica};
+use crate::{CopyState, Disk, Position, Replica, blocks::Stranded};
 
 /// What a replica's disk has lost or may have forgotten, and whom it keeps out for that.
 #[derive(Debug, Default)]
@@ -71,6 +71,11 @@ impl Soundness {
     /// Strikes off the lost tips that `graph` holds.
     pub fn note_held(&mut self, graph: &Graph) {
         self.loss.lacking.tips.retain(|tip| graph.locate(tip).is_none());
+    }
+
+    /// Holds the blocks that were found `stranded` to the inventory's list of them.
+    pub fn note_stranded(&mut self, stranded: &[Stranded]) {
+        self.loss.note_stranded(stranded);
     }
 
     /// Who is barred because the disk has lost a removal.

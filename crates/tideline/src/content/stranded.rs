@@ -11,6 +11,7 @@ use tideline_store::LockedHome;
 use utoipa::ToSchema;
 
 use super::{
+    dismissed::Dismissed,
     recovery::{self, stem},
     stranded_backup,
     stranded_changes::{Change, Deed, Judge, text_between},
@@ -82,6 +83,8 @@ pub enum StrandedKind {
 pub(crate) struct Stranded {
     /// Each with the colleague whose backup brought it, if one did. It says nothing of anyone else's work.
     packs: Vec<(Option<Key>, Pack)>,
+    /// The files whose own attaching was lost before a backup, each with its name, after whoever attached it.
+    carried_files: Vec<(Key, (Attachment, String))>,
     owner: Key,
     home: LockedHome,
 }
@@ -91,14 +94,19 @@ impl Stranded {
         let (home, owner) = (service.peer.home().clone(), service.peer.key());
         let read = |desk: &mut Desk| Ok((desk.open.stranded_packs(), desk.open.records()));
         let (on_disk, records) = service.with(dossier, read).await?;
-        let all = stranded_backup::with_carried(on_disk, &records, owner).into_iter();
-        let packs = all.filter_map(|(by, bytes)| Some((by, Pack::decode(&bytes).ok()?))).collect();
-        Ok(Self { packs, owner, home })
+        let (mut packs, mut carried_files) = (Vec::new(), Vec::new());
+        for (by, bytes) in stranded_backup::with_carried(on_disk, &records, owner)? {
+            match spare_keys::carried(&bytes) {
+                Some(file) => carried_files.push((by.unwrap_or(owner), file)),
+                None => packs.extend(Pack::decode(&bytes).map(|pack| (by, pack))),
+            }
+        }
+        Ok(Self { packs, carried_files, owner, home })
     }
 
-    /// Whether no block is stranded.
+    /// Whether no block is stranded, and no backup has brought a file.
     pub fn is_empty(&self) -> bool {
-        self.packs.is_empty()
+        self.packs.is_empty() && self.carried_files.is_empty()
     }
 
     /// What `author` did in the packs that have yet to arrive by another way.
@@ -113,8 +121,28 @@ impl Stranded {
 
     /// The files that anyone's stranded work names, and those whose own attaching was lost.
     pub fn files(&self, dossier: &Dossier) -> Vec<Attachment> {
+        self.attachings(dossier).filter_map(|it| it.attachment).collect()
+    }
+
+    /// Those of them that are not `dismissed`, with their names.
+    pub fn waiting_files(
+        &self,
+        dossier: &Dossier,
+        dismissed: &Dismissed,
+    ) -> Vec<(Attachment, String)> {
+        let waiting = self.attachings(dossier).filter(|it| !dismissed.contains_stranded(it));
+        waiting.filter_map(|it| Some((it.attachment?, it.text))).collect()
+    }
+
+    fn attachings(&self, dossier: &Dossier) -> impl Iterator<Item = StrandedPassage> {
         let all = self.authors().into_iter().flat_map(|it| self.passages_of(dossier, it));
-        all.flatten().filter_map(|it| it.attachment).collect()
+        all.flatten().filter(|it| it.attachment.is_some())
+    }
+
+    /// The files of `author` that backups have brought, and that no edit names.
+    fn carried_files_of(&self, dossier: &Dossier, author: Key) -> Vec<(Attachment, String)> {
+        let own = self.carried_files.iter().filter(|it| it.0 == author).map(|it| it.1.clone());
+        own.filter(|(file, _)| dossier.attachments().all(|it| it.id() != file.id())).collect()
     }
 
     /// Whoever may have stranded work, and the copy's owner.
@@ -123,13 +151,16 @@ impl Stranded {
             .packs
             .iter()
             .flat_map(|(by, pack)| pack.signers().filter(|&who| by.is_none_or(|by| by == who)));
-        signers.chain([self.owner]).collect()
+        signers.chain(self.carried_files.iter().map(|it| it.0)).chain([self.owner]).collect()
     }
 
     /// A sentence that names the colleagues who have stranded work too, if any have.
     pub fn of_others(&self, dossier: &Dossier) -> Option<String> {
         let (view, mut signers) = (dossier.now(), self.authors());
-        signers.retain(|&who| who != self.owner && !self.texts(dossier, who).is_empty());
+        let has_none = |who| {
+            self.texts(dossier, who).is_empty() && self.carried_files_of(dossier, who).is_empty()
+        };
+        signers.retain(|&who| who != self.owner && !has_none(who));
         let describe = |who| format!("{} (--by {who})", Person::of(&view, who).plain());
         let people = Vec::from_iter(signers.into_iter().map(describe));
         (!people.is_empty()).then(|| {
@@ -208,12 +239,12 @@ impl Stranded {
             };
             all.extend(passage);
         }
+        let mut lost = self.carried_files_of(dossier, author);
         if author == self.owner {
-            let lost = spare_keys::unlisted(&self.home, dossier)?.into_iter();
-            all.extend(
-                lost.filter(|it| !files.contains(&it.0.id())).map(StrandedPassage::of_exhibit),
-            );
+            lost.extend(spare_keys::unlisted(&self.home, dossier)?);
         }
+        lost.retain(|it| files.insert(it.0.id()));
+        all.extend(lost.into_iter().map(StrandedPassage::of_exhibit));
         // The user may have undone a change that was made again, and it now covers the place of its original.
         let made = recovery::copies(&self.home.dossier_records(&dossier.id().0));
         all.retain(|it| it.change.as_ref().is_none_or(|it| !made.contains(&it.record)));

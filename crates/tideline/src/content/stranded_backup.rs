@@ -15,7 +15,7 @@ use tideline_store::{Records, record};
 
 use crate::Problem;
 
-/// The stranded packs of one person's disk.
+/// The stranded packs of one person's disk, and among them the keys of the files whose own attaching it lost.
 #[derive(Clone, Debug)]
 pub struct StrandedPacks {
     by: Key,
@@ -30,14 +30,14 @@ impl StrandedPacks {
         records: &Records,
         dossier: OpId,
         signer: &Signer,
-    ) -> Vec<Self> {
+    ) -> Result<Vec<Self>, Problem> {
         let by = signer.key();
-        let own = with_carried(on_disk, records, by).into_iter().filter(|it| it.0.is_none());
+        let own = with_carried(on_disk, records, by)?.into_iter().filter(|it| it.0.is_none());
         let packs = Vec::from_iter(own.map(|it| it.1));
         let sign =
             |packs: Vec<_>| Self { by, signature: signer.sign(&message(dossier, &packs)), packs };
-        let others = load(records).into_iter().filter(|it| it.by != by);
-        Some(packs).filter(|it| !it.is_empty()).map(sign).into_iter().chain(others).collect()
+        let others = load(records)?.into_iter().filter(|it| it.by != by);
+        Ok(Some(packs).filter(|it| !it.is_empty()).map(sign).into_iter().chain(others).collect())
     }
 
     /// Whose disk they are from.
@@ -51,7 +51,7 @@ impl StrandedPacks {
 
     /// Adds them to the records of their dossier, unless those have them already.
     pub(crate) fn keep(self, records: &Records) -> Result<(), Problem> {
-        let mut all = load(records);
+        let mut all = load(records)?;
         let includes = |one: &Self, other: &Self| {
             one.by == other.by && other.packs.iter().all(|it| one.packs.contains(it))
         };
@@ -78,24 +78,27 @@ impl StrandedPacks {
     }
 }
 
-/// The packs that backups have brought and then those `on_disk`, each once, with whose disk it is from
-/// unless that is the `owner`'s.
+/// A pack, and whose disk it is from unless that is the owner's.
+type Carried = (Option<Key>, Vec<u8>);
+
+/// The packs that backups have brought and then those `on_disk`, each once.
 pub(super) fn with_carried(
     on_disk: Vec<Vec<u8>>,
     records: &Records,
     owner: Key,
-) -> Vec<(Option<Key>, Vec<u8>)> {
-    let carried = load(records).into_iter().flat_map(|StrandedPacks { by, packs, .. }| {
+) -> Result<Vec<Carried>, Problem> {
+    let carried = load(records)?.into_iter().flat_map(|StrandedPacks { by, packs, .. }| {
         packs.into_iter().map(move |pack| ((by != owner).then_some(by), pack))
     });
     let (all, mut known) =
         (carried.chain(on_disk.into_iter().map(|it| (None, it))), BTreeSet::new());
-    all.filter(|(_, pack)| known.insert(*blake3::hash(pack).as_bytes())).collect()
+    Ok(all.filter(|(_, pack)| known.insert(*blake3::hash(pack).as_bytes())).collect())
 }
 
-fn load(records: &Records) -> Vec<StrandedPacks> {
-    let bytes = records.get(record::STRANDED_IN_BACKUPS).ok().flatten().unwrap_or_default();
-    Reader::new(&bytes).list(usize::MAX, "a record", StrandedPacks::decode).unwrap_or_default()
+/// A damaged record gives none, and its dossier reports that.
+fn load(records: &Records) -> Result<Vec<StrandedPacks>, Problem> {
+    let bytes = records.get(record::STRANDED_IN_BACKUPS)?.unwrap_or_default();
+    Ok(Reader::new(&bytes).list(usize::MAX, "a record", StrandedPacks::decode).unwrap_or_default())
 }
 
 fn message(dossier: OpId, packs: &[Vec<u8>]) -> Vec<u8> {

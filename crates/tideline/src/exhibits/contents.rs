@@ -44,7 +44,7 @@ pub async fn fetch_exhibit(
             service.reach_for(&[]).await?;
             match service.peer.fetch_exhibit(id, &exhibit).await {
                 Err(Error::NoHolder | Error::WantedAtHub | Error::RefusedAtHub(_))
-                    if service.is_damaged(id, &exhibit).await? =>
+                    if service.is_damaged(id, exhibit.attachment).await? =>
                 {
                     return Err(damage::unmended(&[exhibit.name]));
                 }

@@ -16,7 +16,7 @@ pub struct Exhibits {
     pub exhibits: Vec<Exhibit>,
     /// Whether this peer fetches every one by itself, for use offline.
     pub keeps_all: bool,
-    /// The names of the excluded ones that wait to be restored, and that this laptop's disk has damaged.
+    /// The names of the excluded or stranded ones that wait to be restored, and that this laptop's disk has damaged.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub damaged_excluded: Vec<String>,
 }

@@ -17,7 +17,9 @@ use super::{
     verify::{rebuild, unsound},
 };
 use crate::{
-    Kind, Problem, Service, Viewed, lookup,
+    Kind, Problem, Service, Viewed,
+    exhibits::spare_keys,
+    lookup,
     service::{self, Desk},
     status::Detail,
 };
@@ -97,6 +99,7 @@ pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, P
         desk.require_complete().map(|()| (Extent::of(desk), desk.open.awaited_by_backup()))
     };
     let (copy, (extent, awaited)) = service.whole_copy_and(dossier, extent).await?;
+    let whole = copy.clone();
     let (copy, want) = service.shareable(dossier, copy).await?;
     let stranded = |desk: &mut Desk| Ok((desk.open.stranded_packs(), desk.open.records()));
     let ((on_disk, records), peer) = (service.with(dossier, stranded).await?, service.peer.clone());
@@ -105,7 +108,9 @@ pub async fn write_bundle(service: &Service, dossier: &str) -> Result<Vec<u8>, P
         let extent = if is_all { extent(&copy) } else { Extent::Damaged };
         let awaited = if extent == Extent::Behind { awaited } else { Vec::new() };
         let history = bundle::between(&copy, Cut::default(), &want, extent, awaited)?;
-        let stranded = StrandedPacks::to_carry(on_disk, &records, copy.id(), peer.signer());
+        let keys = spare_keys::unlisted(peer.home(), &whole)?.into_iter().map(spare_keys::to_carry);
+        let on_disk = on_disk.into_iter().map(Ok).chain(keys).collect::<Result<_, _>>()?;
+        let stranded = StrandedPacks::to_carry(on_disk, &records, copy.id(), peer.signer())?;
         // Until the loss is accepted, what followed it may be meant to be kept from someone removed.
         if stranded.is_empty() || extent == Extent::Damaged {
             return Ok(history);
@@ -195,12 +200,8 @@ pub async fn read_bundle(
         is_whole &= is_applied;
         added += new;
     }
-    let (me, records) = (service.peer.key(), service.peer.home().dossier_records(&id.0));
-    // A colleague who only passes on their work is not being restored from a backup.
-    let is_restoring = !service.peer.with(id, |open| open.is_complete()).await?;
-    for packs in stranded.into_iter().filter(|it| is_restoring || it.by() == me) {
-        packs.keep(&records)?;
-    }
+    let records = service.peer.home().dossier_records(&id.0);
+    stranded.into_iter().try_for_each(|packs| packs.keep(&records))?;
     if is_whole && extent == Extent::Behind {
         service.peer.with(id, move |open| open.await_as_backup_did(awaited)).await??;
     }
