@@ -1,10 +1,10 @@
 //! Sealing a home under the system's keychain, so that logging in to the computer unlocks it.
 //!
 //! The keychain holds a random passphrase, and the home is sealed under that like any other. Two public
-//! records name the keychain's entry. They are in place before the home is sealed, and are removed only
-//! after it has another passphrase, so no crash locks its owner out. The entry itself is never changed
-//! or removed, since every copy of the home shares it. The keys that a home has replaced are sealed with
-//! it, so their homes have the same records. Every call here may block.
+//! records name the keychain's entry. Each sealing makes a new one, which one record names beforehand and the
+//! other only afterwards, so no crash locks the owner out. An entry is never changed or removed, since earlier
+//! copies of the home need it. The keys that a home has replaced are sealed with it, so their homes have the
+//! same records. Every call here may block.
 
 use keyring::Entry;
 use tideline_store::{Error, Home, Record, Rescue, record};
@@ -46,12 +46,22 @@ pub fn unlock(home: &Home) -> Result<bool, Problem> {
     Ok(false)
 }
 
-/// Seals a home under the keychain's passphrase, which is made if there is none.
+/// Seals a home under a new entry, since a backup of the keychain has the old one.
 pub(crate) fn seal(home: &Home) -> Result<Rescue, Problem> {
-    let Kept { name, passphrase } = entries(names(home)?)?.pop().map_or_else(make_entry, Ok)?;
-    record(home, &name)?;
+    let fits = |it: &Kept| home.unlock(&it.passphrase).is_ok();
+    let earlier = match entries(names(home)?)? {
+        several if several.len() > 1 => several.into_iter().find(fits),
+        mut one => one.pop(),
+    };
+    let Kept { name, passphrase } = make_entry()?;
+    for home in home.replaced_homes()?.iter().chain([home]) {
+        // The earlier name is never absent from both.
+        record(home, earlier.as_ref().map_or(&name, |it| &it.name))?;
+        home.public_records().put(ENTRY_RECORDS[1], &name)?;
+    }
     let rescue = home.seal(&passphrase)?;
-    home.replaced_homes()?.iter().try_for_each(|it| record(it, &name))?;
+    // The phrase must be shown whatever comes of this, and the next unlocking mends the home's own.
+    home.replaced_homes().iter().flatten().chain([home]).for_each(|it| _ = record(it, &name));
     Ok(rescue)
 }
 

@@ -18,7 +18,7 @@ const ALL_WORDS: usize = 36;
 pub struct RecoveryPhrase {
     /// Thirty-six words. Whoever has them can act as this person, and read this home.
     pub phrase: String,
-    /// Whether a phrase that this home showed before opens it just as well, so that one paper is enough.
+    /// Whether this home has shown a phrase before. That one still opens it, and only that opens earlier backups.
     #[serde(default)]
     pub has_earlier: bool,
 }

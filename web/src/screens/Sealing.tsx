@@ -195,6 +195,7 @@ function RecoveryPhrase({ phrase, has_earlier, written }: Phrase & { written(): 
           <li>{word}</li>
         ))}
       </ol>
+      {has_earlier && <p>Keep the earlier words too: backups from before now need that phrase.</p>}
       <p class="note warning">
         Whoever has these words can act as you. No colleague or admin will ever need them.
       </p>

@@ -14,6 +14,7 @@ use super::{Context, Outcome};
 use crate::{console::Console, passphrase};
 
 const UNSEALED: &str = "This home has no passphrase now. `tideline seal` gives it one.";
+const KEEP_EARLIER: &str = "Keep the earlier words too: backups from before now need that phrase.";
 
 impl Context {
     pub async fn seal(&mut self, new_passphrase_file: Option<&Path>, keychain: bool) -> Outcome {
@@ -76,7 +77,9 @@ fn lines_of(RecoveryPhrase { phrase, has_earlier }: &RecoveryPhrase) -> Vec<Stri
         "With it, `tideline recover` opens this home if you forget the passphrase, and",
         "brings your key back on a new laptop. So can anyone else: keep it apart from this one.",
     ];
-    [before, ""].map(String::from).into_iter().chain(rows).chain(after.map(String::from)).collect()
+    let earlier = has_earlier.then_some(KEEP_EARLIER);
+    let after = after.into_iter().chain(earlier).map(String::from);
+    [before, ""].map(String::from).into_iter().chain(rows).chain(after).collect()
 }
 
 pub fn read_phrase(file: Option<&Path>, console: Console) -> Result<String, Problem> {
@@ -113,7 +116,12 @@ pub fn recover(home: &Home, phrase: &str, passphrase: Option<&str>, console: Con
     let drawn = (given.is_none() && passphrase.is_some()).then(rand::random);
     let locked = home.lock(Duration::ZERO)?;
     let replaced = locked.recover(seed, given.or(drawn).as_ref(), passphrase)?;
-    let longer = drawn.map(|it| RecoveryPhrase::of(&seed, &it, false)).transpose()?;
+    // One slip in sixteen passes the checksum of the last twelve words, so the home must not depend on those.
+    let fresh = match (drawn, passphrase) {
+        (None, Some(passphrase)) => Some(locked.seal(passphrase)?),
+        _ => drawn,
+    };
+    let fresh = fresh.map(|it| RecoveryPhrase::of(&seed, &it, false)).transpose()?;
     // Its owner has just read it from somewhere.
     _ = home.records().remove(record::PHRASE_UNWRITTEN);
     keychain::forget(home)?;
@@ -140,9 +148,10 @@ pub fn recover(home: &Home, phrase: &str, passphrase: Option<&str>, console: Con
         lines.push(UNSEALED.into());
     }
     let mut answer = json!({ "key": key, "replaced_key_in": replaced });
-    if let Some(longer) = longer {
-        lines.extend(lines_of(&longer));
-        answer["phrase"] = longer.phrase.into();
+    if let Some(fresh) = fresh {
+        lines.extend(lines_of(&fresh));
+        lines.extend(given.map(|_| KEEP_EARLIER.into()));
+        answer["phrase"] = fresh.phrase.into();
     }
     console.report(&answer, |_| lines)
 }
