@@ -46,13 +46,30 @@ pub(crate) fn of_copy(view: &View, me: tideline_core::Key, report: &Report) -> V
 
 /// What a copy knows that it lacks and still waits for, as a sentence, if there is anything.
 pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
+    awaited(view, lacks).map(|it| format!("This copy is no whole backup while it waits for {it}."))
+}
+
+/// The same, for someone who is about to move the dossier.
+pub(crate) fn of_move(view: &View, lacks: &Lacks) -> Option<String> {
+    awaited(view, lacks).map(|it| {
+        format!(
+            "This copy still waits for {it}. The new dossier will lack that. Sync first if you can, or \
+             copy it over when it has come."
+        )
+    })
+}
+
+fn awaited(view: &View, lacks: &Lacks) -> Option<String> {
     let name = |who| Person::of(view, who).plain();
-    let clause = |lack: &Lack| match *lack {
+    let clause = |lack: &Lack| {
+        match *lack {
         Lack::RestOfFirstCopy => "the rest of its first copy".into(),
         Lack::FirstMatch => {
             "a sync with a colleague, to show that it is not half a first copy".into()
         }
-        Lack::RestOfBackup => "the work that the backup from which it was made awaited".into(),
+        Lack::RestOfBackup => {
+            "the work that the backup from which it was made awaited, or that a damaged record named".into()
+        }
         Lack::Shown(who) => {
             format!("work that {} showed in a sync which did not finish", name(who))
         }
@@ -69,9 +86,8 @@ pub(crate) fn of_lacks(view: &View, lacks: &Lacks) -> Option<String> {
             "whatever it has missed at a hub that is no longer listed".into()
         }
         Lack::AtHub(_) => "work that a hub has failed to bring".into(),
+    }
     };
     let clauses = Vec::from_iter(lacks.awaited.iter().map(clause));
-    (!clauses.is_empty()).then(|| {
-        format!("This copy is no whole backup while it waits for {}.", crate::list(&clauses, "and"))
-    })
+    (!clauses.is_empty()).then(|| crate::list(&clauses, "and"))
 }

@@ -64,6 +64,9 @@ pub struct Status {
     /// The work that a complete copy knows of and waits for, in a sentence. Its bundles do not pass for whole meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaited: Option<String>,
+    /// That it has synced with nobody for a day or more, if it has colleagues and nobody is connected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale: Option<String>,
     /// Whether the last write found the disk full.
     pub disk_full: bool,
     /// Whether this peer is listening for others.
@@ -181,9 +184,20 @@ pub async fn status(
     let observe = move |desk: &mut Desk| {
         let (report, deposits) = (desk.open.report(), desk.open.deposits());
         let (lacks, awaits_hubs) = (Box::new(desk.open.lacks()), desk.open.awaits_hubs());
+        let unsynced_s = desk.open.unsynced_s();
         Ok((
             desk.dossier().clone(),
-            Circumstances { me, online, awaits_hubs, report, lacks, deposits, records, peer },
+            Circumstances {
+                me,
+                online,
+                awaits_hubs,
+                unsynced_s,
+                report,
+                lacks,
+                deposits,
+                records,
+                peer,
+            },
         ))
     };
     let (copy, circumstances) = service.with(dossier, observe).await?;
@@ -212,6 +226,7 @@ struct Circumstances {
     me: Key,
     online: bool,
     awaits_hubs: bool,
+    unsynced_s: u32,
     report: Report,
     lacks: Box<dyn FnOnce(&Dossier) -> Lacks + Send>,
     deposits: Vec<Deposit>,
@@ -226,8 +241,17 @@ fn survey(
     detail: Detail,
     waiting: Option<usize>,
 ) -> Status {
-    let Circumstances { me, online, awaits_hubs, report, lacks, deposits, records, peer } =
-        circumstances;
+    let Circumstances {
+        me,
+        online,
+        awaits_hubs,
+        unsynced_s,
+        report,
+        lacks,
+        deposits,
+        records,
+        peer,
+    } = circumstances;
     let view = dossier.now();
     let describe = Alerts { view: &view, me };
     let mut alerts = describe.of_permissions();
@@ -242,7 +266,7 @@ fn survey(
     alerts.extend(crate::sealing::alert(dossier, peer.home(), me));
     let network = Reachability { peer: &peer, view: &view, deposits: &deposits, is_online: online };
     let operations = view.graph().end().0 + report.set_aside as u32;
-    let status = Status {
+    let mut status = Status {
         digest: detail.wants_digest().then(|| view.digest().to_string()),
         operations,
         excluded: view.excluded_count() + report.set_aside,
@@ -272,10 +296,13 @@ fn survey(
         isolation: report.peers.is_empty().then(|| network.isolation()),
         other_programs: OtherProgram::all(&view, &peer),
         hubs: network.hubs(),
+        stale: None,
         doubt: None,
         alerts,
         may_have_more_alerts: false,
     };
+    status.caveats.extend(crate::unheard::hub_losses(&view, &status.peers, &deposits));
+    status.stale = crate::unheard::staleness(&view, me, &status, unsynced_s);
     Status { doubt: crate::unheard::doubt(&view, me, &status, &deposits), ..status }
 }
 

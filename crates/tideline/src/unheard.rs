@@ -1,12 +1,12 @@
 //! What a peer could not ask, so that "nothing has changed" is said only when everything has been.
 
-use tideline_core::{Key, View};
+use tideline_core::{Key, OpId, View};
 
-use tideline_node::Deposit;
+use tideline_node::{Deposit, OpenDossier};
 
 use crate::{
-    HubStatus, Person, list,
-    status::{Status, SyncState},
+    HubStatus, Person, Problem, Service, count, list,
+    status::{Partner, Status, SyncState, partner},
 };
 
 /// Why colleagues may have done more than a copy with this `status` knows of, in sentences.
@@ -26,6 +26,27 @@ pub(crate) fn doubt(view: &View, me: Key, status: &Status, deposits: &[Deposit])
         return Some("Nobody has been heard from just now, neither a colleague nor a hub.".into());
     }
     let lack = awaited.as_ref().map(|_| "Some work that is known to exist has yet to come.".into());
+    hubs.iter()
+        .filter_map(unasked)
+        .chain(hub_losses(view, peers, deposits))
+        .chain(lack)
+        .reduce(|all, one| format!("{all} {one}"))
+}
+
+/// That a copy with this `status` has been out of touch for days, if it has.
+pub(crate) fn staleness(view: &View, me: Key, status: &Status, unsynced_s: u32) -> Option<String> {
+    const DAY_S: u32 = 24 * 60 * 60;
+    let is_in_touch = status.peers.iter().any(|it| it.state == SyncState::InSync)
+        || status.hubs.iter().any(|it| it.connected && it.is_collected);
+    let has_colleagues = view.permissions().roster.members().any(|it| it.0 != me);
+    (unsynced_s >= DAY_S && has_colleagues && !is_in_touch && !status.extract).then(|| {
+        let days = count(unsynced_s / DAY_S, "day");
+        format!("This copy may be stale: it has synced with no colleague or hub for {days}.")
+    })
+}
+
+/// A sentence for each hub that has lost its disk, while some colleague has been heard neither there nor among the `peers`.
+pub(crate) fn hub_losses(view: &View, peers: &[Partner], deposits: &[Deposit]) -> Vec<String> {
     let is_in_sync =
         |who: &Person| peers.iter().any(|it| it.state == SyncState::InSync && it.person == *who);
     let loss = |Deposit { hub, unheard_since_wipe, .. }: &Deposit| {
@@ -39,11 +60,7 @@ pub(crate) fn doubt(view: &View, me: Key, status: &Status, deposits: &[Deposit])
             )
         })
     };
-    hubs.iter()
-        .filter_map(unasked)
-        .chain(deposits.iter().filter_map(loss))
-        .chain(lack)
-        .reduce(|all, one| format!("{all} {one}"))
+    deposits.iter().filter_map(loss).collect()
 }
 
 /// Why work may be waiting at a hub. A plain relay keeps none.
@@ -58,4 +75,18 @@ fn unasked(
         (true, Some(problem)) => format!("There is trouble with the hub at {place}: {problem}."),
         (true, None) => format!("The hub at {place} has not been asked yet."),
     })
+}
+
+impl Service {
+    /// The [sentences](hub_losses) for a dossier as it is now.
+    pub(crate) async fn hub_losses(&self, dossier: OpId) -> Result<Vec<String>, Problem> {
+        let peer = self.peer.clone();
+        let describe = move |open: &mut OpenDossier| {
+            let (deposits, view) = (open.deposits(), open.dossier().now());
+            let peers =
+                Vec::from_iter(open.report().peers.iter().map(|it| partner(&view, &peer, it)));
+            hub_losses(&view, &peers, &deposits)
+        };
+        Ok(self.peer.with(dossier, describe).await?)
+    }
 }

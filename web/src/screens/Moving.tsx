@@ -86,6 +86,7 @@ function Move({ dossier }: Within) {
         <p class="note warning">{message}</p>
       ))}
       {plan?.stranded && <p class="note warning">{plan.stranded}</p>}
+      {plan?.awaited && <p class="note warning">{plan.awaited}</p>}
       {plan?.weakness && <p class="note warning">{plan.weakness}</p>}
       <Details>
         <p>

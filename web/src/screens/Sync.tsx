@@ -22,7 +22,9 @@ export function Sync({ dossier }: Within) {
   }, [dossier]);
   const status = dossier.status.value;
   if (!status) return null;
-  const isReachable = dossier.isReachable.value;
+  const isRunning = dossier.isReachable.value;
+  // A status that has gone stale claims nothing.
+  const isReachable = isRunning && dossier.isAnswering.value;
   const peers = isReachable ? status.peers : [];
   return (
     <div class="page">
@@ -34,13 +36,16 @@ export function Sync({ dossier }: Within) {
           can still read and restore that work under Excluded work.
         </p>
       )}
-      {obstacles(status, isReachable).map((obstacle) => (
+      {isRunning && !isReachable && (
+        <p class="note warning">Tideline is not answering just now.</p>
+      )}
+      {obstacles(status, isRunning).map((obstacle) => (
         <p class="note warning">{obstacle}</p>
       ))}
       <h2>Connected now</h2>
       {!peers.length && (
         <p class="soft">
-          Nobody.{" "}
+          {isRunning && !isReachable ? "That is not known." : "Nobody."}{" "}
           {isReachable &&
             !status.disk_full &&
             dossier.canEdit.value &&
@@ -99,6 +104,7 @@ function obstacles(status: Status, isReachable: boolean): string[] {
     // The banner says the same of a restored copy, and has a button for the command.
     ...caveats.filter((it) => !it.includes("`tideline sync")),
     status.awaited,
+    status.stale,
     ...other_programs.filter((it) => !it.is_newer).map((it) => it.message),
   ].filter((obstacle) => typeof obstacle === "string");
 }

@@ -11,7 +11,7 @@ use axum::body::Body;
 use indicatif::HumanBytes;
 use serde_json::json;
 use tideline_api::{
-    BundleRead, Exhibit, Exhibits, ExhibitsRead, Kind, PassageCount, Problem, Summary,
+    BundleRead, Exhibit, Exhibits, ExhibitsRead, Kind, PassageCount, Problem, Status, Summary,
     bundle::{Bundle, HEAD_BYTES},
     check_bundled_exhibits, count, list,
 };
@@ -39,6 +39,8 @@ impl Context {
             self.client.get(&within(&dossier, "excluded/before-move")).await?;
         let all: Vec<Summary> = self.client.get("/api/dossiers").await?;
         let moved_to = all.iter().find(|it| it.id == dossier).and_then(|it| it.moved_to.clone());
+        let Status { stale, .. } =
+            self.client.get(&within(&dossier, "status?digest=false&moves=false")).await?;
 
         let (draft, bytes) = self.draft_bundle(&dossier, &history, &path, no_exhibits).await?;
         let mut file = draft.reopen()?;
@@ -55,7 +57,10 @@ impl Context {
             _ => self.write_earlier_bundles(&dossier, &all, &path, no_exhibits).await?,
         };
 
-        let reply = json!({ "bytes": bytes, "earlier": earlier, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to });
+        let reply = json!({ "bytes": bytes, "earlier": earlier, "extent": extent, "exhibits": carried.whole, "left_out": carried.left_out, "moved_to": moved_to, "stale": stale });
+        if let Some(stale) = &stale {
+            self.console.warn(&format!("{stale} Run `tideline sync`, and write another bundle."));
+        }
         if let Some(new) = moved_to {
             self.console.warn(&format!(
                 "this dossier has moved to {new:.12}, and no work that is done there is in this \
@@ -71,9 +76,10 @@ impl Context {
             ));
         }
         self.console.report(&reply, |_| {
+            let as_of = if stale.is_some() { ", as of when this copy last synced" } else { "" };
             let mut lines = vec![
                 format!("Wrote {} to {}.", HumanBytes(bytes), path.display()),
-                format!("It holds {}.", extent.contents()),
+                format!("It holds {}{as_of}.", extent.contents()),
             ];
             lines.extend(carried.describe());
             if !stranded.is_empty() {

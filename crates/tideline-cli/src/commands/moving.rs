@@ -194,6 +194,7 @@ fn describe(preview: &MovePreview) -> Vec<String> {
     }));
     lines.extend(preview.unfinished.iter().map(|it| it.message.clone()));
     lines.extend(preview.stranded.clone());
+    lines.extend(preview.awaited.clone());
     lines.extend(preview.weakness.clone());
     lines
 }

@@ -54,7 +54,9 @@ fn saved(status: &Status) -> Vec<String> {
         lines.push(format!("         To keep it as it is and end this warning: {command}"));
     }
     lines.extend(status.damage.iter().map(|it| format!("Damage   {}", it.message)));
-    lines.extend(status.caveats.iter().map(|caveat| format!("Copy     {caveat}")));
+    lines.extend(
+        status.caveats.iter().chain(&status.stale).map(|caveat| format!("Copy     {caveat}")),
+    );
     if status.awaits_hubs {
         lines.push("Sending  nothing until a hub has said whether anyone has been removed".into());
     }
@@ -82,8 +84,11 @@ fn review(&Review { collisions, excluded_passages }: &Review) -> Vec<String> {
 }
 
 fn peers(status: &Status) -> Vec<String> {
-    let mut lines =
-        Vec::from_iter(status.peers.iter().map(|it| format!("Peer     {}", partner(it))));
+    // Stranded work is saved, and reaches nobody until it is restored.
+    let may_strand =
+        status.damage.is_some() || status.review.is_none_or(|it| it.excluded_passages > 0);
+    let line = |it| format!("Peer     {}", partner(it, may_strand));
+    let mut lines = Vec::from_iter(status.peers.iter().map(line));
     if let Some(Isolation { message, hint, .. }) = &status.isolation {
         lines.extend([format!("Peers    none. {message}"), format!("         {hint}")]);
     }
@@ -108,10 +113,14 @@ fn hub(
     format!("{place} {link}{mailbox}{shortfall}{problem}{detail}{}", receipt.unwrap_or_default())
 }
 
-fn partner(Partner { person, state, relayed, lacks, expected, stuck, .. }: &Partner) -> String {
+fn partner(
+    Partner { person, state, relayed, lacks, expected, stuck, .. }: &Partner,
+    may_strand: bool,
+) -> String {
     let state = match (state, lacks) {
         (SyncState::Removed, _) => "is no member, and is sent nothing new".into(),
         (SyncState::Unwelcome, _) => "does not take you for a member".into(),
+        (_, 0) if may_strand => "holds all that counts".into(),
         (_, 0) => "holds all that you have saved".into(),
         (SyncState::InSync, _) => "holds all that counts".into(),
         (SyncState::Syncing, lacks) => format!("lacks {}", count(*lacks, "operation")),

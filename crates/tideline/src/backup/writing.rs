@@ -38,6 +38,19 @@ pub(super) struct Written {
     considered: BTreeSet<String>,
     #[serde(default)]
     read_back_at_ms: u64,
+    /// The files that a crash may have left in the folder, and that are none of those.
+    #[serde(default)]
+    spares: Vec<Spare>,
+}
+
+/// A file that is about to be finished or deleted, with what it holds.
+#[derive(Clone, Serialize, Deserialize)]
+struct Spare {
+    name: String,
+    /// That of an exhibit.
+    blob: Option<String>,
+    /// Those of a history.
+    tips: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,6 +94,12 @@ impl Kept {
 }
 
 impl Written {
+    fn with(&self, spare: Option<Spare>) -> Self {
+        let mut written = self.clone();
+        written.spares.extend(spare);
+        written
+    }
+
     /// The names of the files that no longer serve. All are read back if the user `is_asking`, or after a day.
     fn review(
         &mut self,
@@ -101,6 +120,7 @@ impl Written {
                 stale.insert(file.name.clone());
             }
         }
+        self.spares.retain(|it| folder.bytes_of(&it.name).is_some());
         if is_due || has_rotted {
             self.read_back_at_ms = now_ms;
             save(records, record::BACKED_UP, self)?;
@@ -184,7 +204,10 @@ impl Job<'_> {
             Ok((written, stale, held))
         };
         let (mut written, stale, held) = blocking(look).await?;
-        let outcome = self.write_what_is_due(id, &mut written, &stale, held).await;
+        let mut outcome = self.write_what_is_due(id, &mut written, &stale, held).await;
+        if outcome.is_ok() && !written.spares.is_empty() {
+            outcome = self.clear_spares(&mut written, &stale).await;
+        }
         listed.history = written.history.and_then(|it| it.edition);
         written.exhibits.retain(|_, it| !stale.contains(&it.name));
         listed.exhibits = written.exhibits.into_keys().collect();
@@ -218,7 +241,7 @@ impl Job<'_> {
         if !due.is_empty() {
             self.write_exhibits(&due, written).await?;
             written.considered = held;
-            self.note(written, None).await?;
+            self.note(written).await?;
         }
         let mut rotten = self.service.damaged_exhibits(id).await?;
         rotten.retain(|it| {
@@ -236,11 +259,37 @@ impl Job<'_> {
         }
     }
 
+    /// Deletes each spare file whose contents are in the others, now that those are up to date.
+    async fn clear_spares(
+        &self,
+        written: &mut Written,
+        stale: &BTreeSet<String>,
+    ) -> Result<(), Problem> {
+        for Spare { name, blob, tips } in std::mem::take(&mut written.spares) {
+            let is_needless = match blob {
+                Some(blob) => {
+                    written.exhibits.get(&blob).is_some_and(|it| !stale.contains(&it.name))
+                }
+                None => self.holds(tips).await?,
+            };
+            if is_needless {
+                let folder = self.folder.clone();
+                blocking(move || folder.remove(&name).map_err(unusable)).await?;
+            }
+        }
+        self.note(written).await
+    }
+
+    /// Whether the dossier here holds these operations.
+    async fn holds(&self, names: Vec<String>) -> Result<bool, Problem> {
+        let wanted = Await { names: Names { names }, timeout_ms: 0, unless_set_aside: true };
+        Ok(history::await_operations(self.service, &self.dossier.id, wanted).await?.held)
+    }
+
     async fn write_history(&self, written: &mut Written) -> Result<(), Problem> {
         let (service, id) = (self.service, &self.dossier.id);
-        let names = written.history.as_ref().map(|it| it.tips.clone()).unwrap_or_default();
-        let earlier = Await { names: Names { names }, timeout_ms: 0, unless_set_aside: true };
-        let holds_earlier = history::await_operations(service, id, earlier).await?.held;
+        let earlier_tips = written.history.as_ref().map(|it| it.tips.clone()).unwrap_or_default();
+        let holds_earlier = self.holds(earlier_tips).await?;
         let bundle = history::write_bundle(service, id).await?;
         let tips = service.view_whole(id, |whole| Ok(tips_of(whole))).await?.value;
         let is_complete = Bundle::decode(&bundle)?.extent.is_complete();
@@ -250,13 +299,18 @@ impl Job<'_> {
             Some(Edition { line, number }) => Edition { line, number: number + 1 },
             None => Edition { line: hex::encode(random_bytes()?), number: 0 },
         });
-        let file = self.write_file(None, edition.clone(), stream::iter([Ok(bundle)])).await?.0;
+        let file = self
+            .write_file(written, None, &tips, edition.clone(), stream::iter([Ok(bundle)]))
+            .await?
+            .0;
 
         let (operations, digest) = (self.dossier.operations, self.digest.clone());
         written.history = Some(History { file, edition, operations, digest, tips, is_complete });
         // Exhibits that these operations name are still to come, whatever stops them now.
         written.considered.clear();
-        self.note(written, superseded.map(|it| it.file)).await
+        let superseded =
+            superseded.map(|it| Spare { name: it.file.name, blob: None, tips: it.tips });
+        self.note_and_delete(written, superseded).await
     }
 
     async fn write_exhibits(
@@ -268,28 +322,36 @@ impl Job<'_> {
         let mut outcome = Ok(());
         for (blob, attachment) in named.into_iter().filter(|it| due.contains(&it.0.to_string())) {
             let segments = encoded_segments(self.service.peer.clone(), id, [(blob, attachment)]);
-            let (file, count) =
-                self.write_file(Some(blob.to_string()), None, segments.err_into()).await?;
+            let (file, count) = self
+                .write_file(written, Some(blob.to_string()), &[], None, segments.err_into())
+                .await?;
+            let spare = |file: Kept| Spare {
+                name: file.name,
+                blob: Some(blob.to_string()),
+                tips: Vec::new(),
+            };
             if count == blob.segments() {
                 let superseded = written.exhibits.insert(blob.to_string(), file);
-                self.note(written, superseded).await?;
+                self.note_and_delete(written, superseded.map(spare)).await?;
             } else {
-                self.note(written, Some(file)).await?;
+                self.note_and_delete(written, Some(spare(file))).await?;
                 outcome = Err(Kind::Conflict.because("an exhibit is damaged", "fetch it again"));
             }
         }
         outcome
     }
 
-    /// Says how many `parts` there were, too.
+    /// Says how many `parts` there were, too. The file is on record as a spare one until `written` is next noted.
     async fn write_file(
         &self,
+        written: &Written,
         blob: Option<String>,
+        tips: &[String],
         edition: Option<Edition>,
         parts: impl Stream<Item = Result<Vec<u8>, Problem>>,
     ) -> Result<(Kept, u32), Problem> {
         let (dossier, person) = (self.dossier.id.clone(), self.service.own_name());
-        let label = Label { dossier, blob, edition, person };
+        let label = Label { dossier, blob: blob.clone(), edition, person };
         let label = serde_json::to_vec(&label).map_err(Problem::unexpected)?;
         let (folder, home) = (self.folder.clone(), Home::clone(self.service.home()));
         let mut writer = blocking(move || folder.begin(&home, &label).map_err(unusable)).await?;
@@ -299,18 +361,25 @@ impl Job<'_> {
                 blocking(move || writer.write(&part).map(|()| writer).map_err(unusable)).await?;
             count += 1;
         }
+        let spare = Spare { name: writer.name(FileKind::Content), blob, tips: tips.into() };
+        self.note(&written.with(Some(spare))).await?;
         let file = blocking(move || writer.finish(FileKind::Content).map_err(unusable)).await?;
         Ok((Kept::of(file, self.phrases.clone()), count))
     }
 
     /// Remembers what has been written, and only then deletes a file that is no longer needed.
-    async fn note(&self, written: &Written, superseded: Option<Kept>) -> Result<(), Problem> {
-        let records = self.service.records(&self.dossier.id).await?;
-        let (written, folder) = (written.clone(), self.folder.clone());
-        blocking(move || {
-            save(&records, record::BACKED_UP, &written)?;
-            superseded.map_or(Ok(()), |it| folder.remove(&it.name).map_err(unusable))
-        })
-        .await
+    async fn note_and_delete(
+        &self,
+        written: &Written,
+        spare: Option<Spare>,
+    ) -> Result<(), Problem> {
+        self.note(&written.with(spare.clone())).await?;
+        let folder = self.folder.clone();
+        blocking(move || spare.map_or(Ok(()), |it| folder.remove(&it.name).map_err(unusable))).await
+    }
+
+    async fn note(&self, written: &Written) -> Result<(), Problem> {
+        let (records, written) = (self.service.records(&self.dossier.id).await?, written.clone());
+        blocking(move || save(&records, record::BACKED_UP, &written)).await
     }
 }

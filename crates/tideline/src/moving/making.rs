@@ -112,6 +112,8 @@ impl Service {
             let Prepared { attempt, founded, outdated } =
                 self.queues.of(old).run(prepare).await??;
             let (peer, new) = (self.peer.clone(), attempt.id());
+            // This comes first, since nothing would carry it over once the pointer is signed.
+            self.keep_exhibits_like(old, new).await?;
             let names_everyone = !request.only.is_empty();
             // Both writes are in one turn of the old dossier, so nothing is signed between them. The
             // pointer comes last, so that nobody hears of a dossier that does not exist.
@@ -142,17 +144,22 @@ impl Service {
     }
 
     /// Gives `new` the files of `old` that it lists. Its members may be other people, so no others go.
-    /// A laptop that keeps every file of the old one goes on to keep those of the new.
     pub(super) async fn share_exhibits(&self, old: OpId, new: OpId) -> Result<(), Problem> {
-        if self.peer.keeps_exhibits(old) {
-            self.peer.set_keeps_exhibits(new, true).await?;
-        }
+        self.keep_exhibits_like(old, new).await?;
         let copy = self.copy(&new.to_string()).await?;
         let listed = move || copy.now().exhibits().into_iter().map(|it| it.attachment).collect();
         Ok(self.peer.share_attachments(old, new, self.aside(listed).await?).await?)
     }
 
-    /// Does that for a dossier that was made by a move, if its mover is trusted. Its files would not
+    /// A laptop that keeps every file of the old dossier goes on to keep those of the new.
+    async fn keep_exhibits_like(&self, old: OpId, new: OpId) -> Result<(), Problem> {
+        if self.peer.keeps_exhibits(old) {
+            self.peer.set_keeps_exhibits(new, true).await?;
+        }
+        Ok(())
+    }
+
+    /// Shares the files of a dossier that was made by a move, if its mover is trusted. Its files would not
     /// follow by themselves if the old one's pointer is missing or in doubt, as it is after an escape.
     pub(crate) async fn bring_exhibits_along(&self, new: OpId) -> Result<(), Problem> {
         let source = |open: &mut OpenDossier| open.inheritance()?.source();

@@ -64,6 +64,9 @@ pub struct MovePreview {
     /// What becomes of the work that damage has stranded, if any has yet to be restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranded: Option<String>,
+    /// What this copy still waits for, and so would not be copied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited: Option<String>,
     /// Who would come along, this person first and then the other admins by seniority.
     pub members: Vec<Person>,
     /// The members who would not, by request or because word of their removal has come.
@@ -109,6 +112,8 @@ pub async fn preview_move(
     let Plan { copy: old, company, surveys, .. } = service.plan_move(dossier, request).await?;
     let (queue, invitees) = (service.queues.of(old.id()), service.invitees(old.id()).await?);
     let stranded = service.stranded_by_move(&old.id().to_string()).await?;
+    let lacks = |desk: &mut Desk| Ok((desk.open.lacks(), desk.dossier().clone()));
+    let (lacks, now) = service.with(&old.id().to_string(), lacks).await?;
     let describe = move || {
         let view = old.now();
         let people = |keys: &[Key]| Vec::from_iter(keys.iter().map(|&it| Person::of(&view, it)));
@@ -122,6 +127,7 @@ pub async fn preview_move(
             left_out: people(&company.left_out),
             invitees,
             stranded,
+            awaited: crate::caveats::of_move(&now.now(), &lacks(&now)),
             trustees: people(&company.trustees),
             quorum: company.quorum,
             weakness: weakness(company.trustees.len(), company.quorum as usize).map(String::from),
