@@ -731,3 +731,9 @@ No seed, limit, fault or rate of typing has changed.
 | `admins_are_offered_the_removal_of_whoever_built_on_a_flood…` | It is renamed, requires that no step is offered, and runs the command in the hint | It demanded [an accusation that fits an honest member too](bugs/flood_alert_accuses_an_honest_member.md). Its workload and its last assertion are the same. |
 | `lost_removal_that_another_admin_repeats_fails_every_backup` | One more assertion | Stricter |
 | All of the audit's tests | A run's record, homes and logs are kept, and named, unless its test passes | The assertions are the same |
+## Facts that are kept twice
+
+| Test | Change |
+|---|---|
+| In `backups.rs`, `damage.rs` and `full_disk.rs`, those that lose `matched`, `recovered-documents` or `hub-port` | They lose the record's new second copy too. |
+| `wrong/one_wrong_bit_lets_a_short_backup_pass` | It also flips a bit in each copy of `open-account`, to which that mailbox has moved. |
