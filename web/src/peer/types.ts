@@ -3338,7 +3338,7 @@ export interface components {
         };
         /** @description A dossier's exhibits. */
         Exhibits: {
-            /** @description The names of the excluded ones that wait to be restored, and that this laptop's disk has damaged. */
+            /** @description The names of the excluded or stranded ones that wait to be restored, and that this laptop's disk has damaged. */
             damaged_excluded?: string[];
             /** @description By name, with the deleted ones last. */
             exhibits: components["schemas"]["Exhibit"][];
@@ -4129,6 +4129,8 @@ export interface components {
         };
         /** @description What a move would make. */
         MovePreview: {
+            /** @description What this copy still waits for, and so would not be copied. */
+            awaited?: string | null;
             /** @description How many collisions. They stay marked, but the wordings to choose from stay in the old dossier. */
             collisions: number;
             /** @description How many comments, not counting replies. */
@@ -4791,7 +4793,7 @@ export interface components {
         };
         /** @description The key of a home, and what opens its disk, as words. */
         RecoveryPhrase: {
-            /** @description Whether a phrase that this home showed before opens it just as well, so that one paper is enough. */
+            /** @description Whether this home has shown a phrase before. That one still opens it, and only that opens earlier backups. */
             has_earlier?: boolean;
             /** @description Thirty-six words. Whoever has them can act as this person, and read this home. */
             phrase: string;
@@ -5158,6 +5160,8 @@ export interface components {
             role?: components["schemas"]["Role"] | null;
             /** @description How many of the excluded are set aside on the disk, and cost nothing else until they are read. */
             set_aside: number;
+            /** @description That it has synced with nobody for a day or more, if it has colleagues and nobody is connected. */
+            stale?: string | null;
             standing?: components["schemas"]["Standing"] | null;
             /** @description The large changes of which only a part is here. */
             unfinished: components["schemas"]["Unfinished"][];
