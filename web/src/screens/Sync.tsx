@@ -36,9 +36,7 @@ export function Sync({ dossier }: Within) {
           can still read and restore that work under Excluded work.
         </p>
       )}
-      {isRunning && !isReachable && (
-        <p class="note warning">Tideline is not answering just now.</p>
-      )}
+      {isRunning && !isReachable && <p class="note warning">Tideline is not answering just now.</p>}
       {obstacles(status, isRunning).map((obstacle) => (
         <p class="note warning">{obstacle}</p>
       ))}
