@@ -132,6 +132,11 @@ impl BackupFolder {
         Ok(names.into_iter().map(|name| (name.clone(), key_of(&name))).collect())
     }
 
+    /// How many recovery phrases open a file, if that can be read.
+    pub fn phrase_count(&self, name: &str) -> Option<usize> {
+        Some(minicbor::decode::<ForPapers>(&self.open(name).ok()?.1).ok()?.paper_count())
+    }
+
     /// Opens a file, and gives its label too.
     pub fn read(&self, name: &str, key: FileKey) -> io::Result<(Vec<u8>, Reader)> {
         let mut reader =

@@ -81,6 +81,10 @@ impl ForPapers {
         Ok(Self { sender, for_papers: papers.iter().map(for_paper).collect::<io::Result<_>>()? })
     }
 
+    pub fn paper_count(&self) -> usize {
+        self.for_papers.len()
+    }
+
     pub fn open(&self, seed: &Seed, rescue: &Rescue) -> Option<Vec<u8>> {
         let shared = x25519(secret_half(seed, rescue), self.sender);
         let cipher = paper_cipher(shared, &self.sender, Paper::of(seed, rescue));

@@ -12,7 +12,7 @@ use tideline_store::{
     record,
 };
 
-use super::{Label, Settings, save, unusable, writing::Kept};
+use super::{Label, Settings, blocking, save, unusable, writing::Kept};
 use crate::{Problem, count};
 
 /// One dossier's entry.
@@ -43,21 +43,41 @@ pub(super) struct Own {
 }
 
 /// Replaces the home's list, unless that says the same and is sound.
-pub(super) fn write(home: &Home, settings: &mut Settings, list: &List) -> Result<(), Problem> {
-    let (folder, phrases) = (BackupFolder(settings.folder.clone()), home.phrases_digest()?);
+pub(super) async fn write(
+    home: &Home,
+    settings: &mut Settings,
+    list: &List,
+) -> Result<(), Problem> {
+    let (folder, records) = (BackupFolder(settings.folder.clone()), home.records());
     let list = serde_json::to_vec(list).map_err(Problem::unexpected)?;
-    let hash = blake3::hash(&list).to_string();
-    let is_current =
-        |it: &Own| it.hash == hash && it.file.is_in(&folder, &phrases) && it.file.is_sound(&folder);
-    if settings.list.as_ref().is_some_and(is_current) {
+    let (home, own, target) = (home.clone(), settings.list.clone(), folder.clone());
+    let Some(new) = blocking(move || write_file(&home, &target, own, &list)).await? else {
         return Ok(());
+    };
+    let (earlier, settings) = (settings.list.replace(new), settings.clone());
+    blocking(move || {
+        save(&records, record::BACKUP, &settings)?;
+        earlier.map_or(Ok(()), |it| folder.remove(&it.file.name).map_err(unusable))
+    })
+    .await
+}
+
+/// Writes a `list`, unless the home's `own` will do.
+fn write_file(
+    home: &Home,
+    folder: &BackupFolder,
+    own: Option<Own>,
+    list: &[u8],
+) -> Result<Option<Own>, Problem> {
+    let (hash, phrases) = (blake3::hash(list).to_string(), home.phrases_digest()?);
+    let is_current =
+        |it: Own| it.hash == hash && it.file.is_in(folder, &phrases) && it.file.is_sound(folder);
+    if own.is_some_and(is_current) {
+        return Ok(None);
     }
     let mut writer = folder.begin(home, b"{}").map_err(unusable)?;
-    let file =
-        writer.write(&list).and_then(|()| writer.finish(FileKind::List)).map_err(unusable)?;
-    let earlier = settings.list.replace(Own { file: Kept::of(file, phrases), hash });
-    save(&home.records(), record::BACKUP, settings)?;
-    earlier.map_or(Ok(()), |it| folder.remove(&it.file.name).map_err(unusable))
+    let file = writer.write(list).and_then(|()| writer.finish(FileKind::List)).map_err(unusable)?;
+    Ok(Some(Own { file: Kept::of(file, phrases), hash }))
 }
 
 /// The lists in a folder that are sound, and that this phrase opens.

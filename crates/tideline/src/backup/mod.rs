@@ -5,6 +5,7 @@
 //! 2. So a home that is damaged, rolled back or half restored adds to the folder, and takes nothing from it.
 //! 3. A backup is called complete only if every file that it needs is there at its full length, and had the
 //!    right bytes when it was last read back: that day, or that very time if the user asked.
+//! 4. A drive can hang, and an attempt is then called off. So no step writes a record after it has waited for the drive.
 
 mod list;
 mod places;
@@ -14,8 +15,9 @@ mod writing;
 use std::{
     convert::Infallible,
     path::PathBuf,
+    pin::pin,
     sync::{Mutex, PoisonError},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 pub use places::{Place, Places, places};
@@ -36,6 +38,10 @@ const OVERDUE_MS: u64 = 24 * PERIOD_MS;
 const READ_BACK_MS: u64 = 24 * PERIOD_MS;
 /// How often the clock is looked at. A peer that has just started has colleagues to catch up with first.
 const CHECK: Duration = Duration::from_secs(30);
+/// An attempt that runs for longer is reported, if the backup is overdue.
+const SLOW: Duration = Duration::from_secs(30);
+/// How long a change of folder waits for an attempt before it calls that off.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a peer's requests about its backup share.
 #[derive(Default)]
@@ -43,6 +49,9 @@ pub(crate) struct Backups {
     /// Held while the settings or the folder are being changed.
     turn: tokio::sync::Mutex<()>,
     is_wanted: Notify,
+    is_called_off: Notify,
+    /// When the latest attempt began.
+    began: Mutex<Option<Instant>>,
     /// Why the last attempt failed, even if the home had no room to say so.
     failure: Mutex<Option<String>>,
     recovery: Mutex<Option<Recovery>>,
@@ -122,13 +131,20 @@ pub async fn status(service: &Service) -> Result<Backup, Problem> {
     let Some(settings) = settings else { return Ok(Backup { has_phrase, ..Backup::default() }) };
     let age_ms = settings.completed_at_ms.map(|it| unix_millis().saturating_sub(it));
     let failure = lock(&service.backups.failure).clone().or(settings.failure);
+    let is_running = service.backups.turn.try_lock().is_err();
+    let running = lock(&service.backups.began).filter(|_| is_running).map(|it| it.elapsed());
+    // A first backup may well take hours.
+    let is_stuck =
+        running.is_some_and(|it| it > SLOW && age_ms.unwrap_or(it.as_millis() as u64) > OVERDUE_MS);
+    let stuck = "it has not finished yet, and its drive may have stopped answering";
+    let failure = failure.or(is_stuck.then(|| stuck.into()));
     Ok(Backup {
         folder: Some(settings.folder),
         has_phrase,
         age_s: age_ms.map(|it| it / 1000),
         is_overdue: failure.is_some() && age_ms.is_none_or(|it| it > OVERDUE_MS),
         failure,
-        is_running: service.backups.turn.try_lock().is_err(),
+        is_running,
         files_to_restore: settings.to_restore.len(),
         files_unrestored: settings.unrestored,
         missing: settings.missing,
@@ -140,7 +156,14 @@ pub async fn back_up_to(
     service: &Service,
     BackUpTo { folder }: BackUpTo,
 ) -> Result<Backup, Problem> {
-    let (turn, home) = (service.backups.turn.lock().await, Home::clone(service.home()));
+    let (mut waiting, home) = (pin!(service.backups.turn.lock()), Home::clone(service.home()));
+    let turn = loop {
+        match timeout(PATIENCE, &mut waiting).await {
+            Ok(turn) => break turn,
+            Err(_) => service.backups.is_called_off.notify_waiters(),
+        }
+    };
+    *lock(&service.backups.began) = None;
     blocking(move || match folder {
         Some(chosen) => choose(&home, chosen),
         None => Ok(home.records().remove(record::BACKUP)?),
@@ -187,9 +210,18 @@ async fn back_up(service: &Service, is_asked: bool) -> Result<Backup, Problem> {
             .because("this home has no backup", "`tideline backup to FOLDER` begins one"));
     };
     let began_ms = unix_millis();
-    let restored = restoring::take_in(service, &mut settings).await;
-    // New work must be backed up even if some old file cannot be read.
-    let outcome = restored.and(writing::write_all(service, &mut settings, is_asked).await);
+    *lock(&service.backups.began) = Some(Instant::now());
+    let attempt = async {
+        let restored = restoring::take_in(service, &mut settings).await;
+        // New work must be backed up even if some old file cannot be read.
+        restored.and(writing::write_all(service, &mut settings, is_asked).await)
+    };
+    let outcome = tokio::select! {
+        outcome = attempt => outcome,
+        () = service.backups.is_called_off.notified() => {
+            Err(Kind::Conflict.because("it was called off", "try again"))
+        }
+    };
     settings.completed_at_ms =
         if outcome.is_ok() { Some(began_ms) } else { settings.completed_at_ms };
     settings.failure = outcome.err().map(|it| it.cause);

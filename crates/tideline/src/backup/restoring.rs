@@ -231,14 +231,17 @@ async fn take_in_file(
             // The hash comes first, so that it is of bytes which are then found to be sound.
             let (bytes, hash) =
                 folder.bytes_of(&name).zip(folder.hash_of(&name)).unwrap_or_default();
-            Ok((folder.read(&name, key).map_err(unreadable)?.1, Finished { name, bytes, hash }))
+            let (reader, phrases) =
+                (folder.read(&name, key).map_err(unreadable)?.1, folder.phrase_count(&name));
+            Ok((reader, Finished { name, bytes, hash }, phrases != Some(1)))
         }
     };
-    let (reader, file) = blocking(open).await?;
+    let (reader, file, has_other_phrases) = blocking(open).await?;
     let parts = Box::pin(stream::try_unfold(reader, next_part));
     let Some(blob) = blob else {
         let bundle = parts.try_concat().await.map_err(unreadable)?;
-        return read_bundle(service, &dossier, bundle.into()).await.map(drop);
+        read_bundle(service, &dossier, bundle.into()).await?;
+        return service.adopt_card_in(&dossier).await;
     };
     // What reads exhibits takes any failure for damage, and an unplugged disk is none.
     let (failed, mut failure) = tokio::sync::mpsc::unbounded_channel();
@@ -254,7 +257,9 @@ async fn take_in_file(
     let (records, phrases) = (service.records(&dossier).await?, service.home().phrases_digest()?);
     blocking(move || {
         let mut written = load::<Written>(&records, record::BACKED_UP)?.unwrap_or_default();
-        written.exhibits.insert(blob, Kept::of(file, phrases));
+        let mut kept = Kept::of(file, phrases);
+        kept.has_other_phrases = has_other_phrases;
+        written.exhibits.insert(blob, kept);
         save(&records, record::BACKED_UP, &written)
     })
     .await

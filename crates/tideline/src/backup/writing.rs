@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::OpId;
 use tideline_node::{blob_id, unix_millis};
 use tideline_store::{
-    Home, Records,
+    Home,
     backup::{BackupFolder, FileKind, Finished},
     record,
 };
@@ -27,6 +27,8 @@ use crate::{
     history::{self, Await, Names, bundle::Bundle, transfer::tips_of},
     random_bytes,
 };
+
+const DAMAGED: &str = "this copy is damaged, so its earlier backup is kept too";
 
 /// What the home remembers of one dossier's files.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -74,11 +76,14 @@ pub(super) struct Kept {
     hash: Option<String>,
     /// Which recovery phrases open it.
     phrases: String,
+    /// Whether others do too, which this home does not know. No file of its own could then take its place.
+    #[serde(default)]
+    pub has_other_phrases: bool,
 }
 
 impl Kept {
     pub fn of(Finished { name, bytes, hash }: Finished, phrases: String) -> Self {
-        Self { name, bytes, hash: Some(hash), phrases }
+        Self { name, bytes, hash: Some(hash), phrases, has_other_phrases: false }
     }
 
     /// Whether it is there for these `phrases`, as far as can be told without reading it.
@@ -100,14 +105,14 @@ impl Written {
         written
     }
 
-    /// The names of the files that no longer serve. All are read back if the user `is_asking`, or after a day.
+    /// The names of the files that no longer serve, and whether there is anything to note. All are read back if
+    /// the user `is_asking`, or after a day.
     fn review(
         &mut self,
-        records: &Records,
         folder: &BackupFolder,
         phrases: &str,
         is_asking: bool,
-    ) -> Result<BTreeSet<String>, Problem> {
+    ) -> (BTreeSet<String>, bool) {
         let (now_ms, mut stale, mut has_rotted) = (unix_millis(), BTreeSet::new(), false);
         let is_due = now_ms.abs_diff(self.read_back_at_ms) >= READ_BACK_MS;
         let history = self.history.iter_mut().map(|it| &mut it.file);
@@ -123,9 +128,8 @@ impl Written {
         self.spares.retain(|it| folder.bytes_of(&it.name).is_some());
         if is_due || has_rotted {
             self.read_back_at_ms = now_ms;
-            save(records, record::BACKED_UP, self)?;
         }
-        Ok(stale)
+        (stale, is_due || has_rotted)
     }
 }
 
@@ -164,7 +168,7 @@ pub(super) async fn write_all(
     let (mut digests, mut list) = (BTreeMap::from_iter(digests), List::new());
     // Evidence is a reading of somebody's file, and is never the only copy.
     let is_own = |it: &&Summary| {
-        it.unreadable.is_some() || !it.extract && (it.complete || it.operations > 0)
+        it.unreadable.is_some() || !it.extract && (it.complete || it.damaged || it.operations > 0)
     };
     for dossier in service.summaries().await?.iter().filter(is_own) {
         let (digest, phrases) = (digests.remove(&dossier.id), service.home().phrases_digest()?);
@@ -174,11 +178,7 @@ pub(super) async fn write_all(
         let named = |it: Problem| it.kind.because(format!("{dossier}: {}", it.cause), it.hint);
         outcome = outcome.and(Box::pin(job.run(listed)).await.map_err(named));
     }
-    let (home, mut revised) = (Home::clone(service.home()), settings.clone());
-    let listed;
-    (listed, *settings) =
-        blocking(move || Ok((list::write(&home, &mut revised, &list), revised))).await?;
-    outcome.and(listed)
+    outcome.and(list::write(service.home(), settings, &list).await)
 }
 
 fn failure(cause: &str) -> Result<(), Problem> {
@@ -186,25 +186,33 @@ fn failure(cause: &str) -> Result<(), Problem> {
 }
 
 impl Job<'_> {
+    fn id(&self) -> Result<OpId, Problem> {
+        self.dossier.id.parse().map_err(Problem::unexpected)
+    }
+
     async fn run(&self, listed: &mut Listed) -> Result<(), Problem> {
-        match &self.dossier.unreadable {
-            Some(cause) => return failure(cause),
-            None if !self.dossier.complete => return failure("its first copy has not all arrived"),
-            None => {}
-        }
-        let id = self.service.find(&self.dossier.id).await?;
+        let id = self.id()?;
         let (home, folder, phrases) =
             (self.service.peer.home().clone(), self.folder.clone(), self.phrases.clone());
         let is_asked = self.is_asked;
         let look = move || {
             let records = home.dossier_records(&id.0);
             let mut written = load::<Written>(&records, record::BACKED_UP)?.unwrap_or_default();
-            let stale = written.review(&records, &folder, &phrases, is_asked)?;
+            let (stale, has_changed) = written.review(&folder, &phrases, is_asked);
             let held = home.blobs(&id.0).stock().whole.iter().map(ToString::to_string).collect();
-            Ok((written, stale, held))
+            Ok((written, stale, has_changed, held))
         };
-        let (mut written, stale, held) = blocking(look).await?;
-        let mut outcome = self.write_what_is_due(id, &mut written, &stale, held).await;
+        let (mut written, stale, has_changed, held) = blocking(look).await?;
+        if has_changed {
+            self.note(&written).await?;
+        }
+        // One that cannot be written keeps its place on the list.
+        let mut outcome = match self.dossier {
+            Summary { unreadable: Some(cause), .. } => failure(cause),
+            Summary { complete: false, damaged: true, .. } => failure(DAMAGED),
+            Summary { complete: false, .. } => failure("its first copy has not all arrived"),
+            _ => self.write_what_is_due(id, &mut written, &stale, held).await,
+        };
         if outcome.is_ok() && !written.spares.is_empty() {
             outcome = self.clear_spares(&mut written, &stale).await;
         }
@@ -249,7 +257,7 @@ impl Job<'_> {
             kept.is_none_or(|it| stale.contains(&it.name))
         });
         if *damaged {
-            failure("this copy is damaged, so its earlier backup is kept too")
+            failure(DAMAGED)
         } else if written.history.as_ref().is_some_and(|it| !it.is_complete) {
             failure("only part of its history is here")
         } else if let Some(exhibit) = rotten.first() {
@@ -332,6 +340,7 @@ impl Job<'_> {
             };
             if count == blob.segments() {
                 let superseded = written.exhibits.insert(blob.to_string(), file);
+                let superseded = superseded.filter(|it| !it.has_other_phrases || it.hash.is_none());
                 self.note_and_delete(written, superseded.map(spare)).await?;
             } else {
                 self.note_and_delete(written, Some(spare(file))).await?;
@@ -379,7 +388,8 @@ impl Job<'_> {
     }
 
     async fn note(&self, written: &Written) -> Result<(), Problem> {
-        let (records, written) = (self.service.records(&self.dossier.id).await?, written.clone());
+        let (records, written) =
+            (self.service.home().dossier_records(&self.id()?.0), written.clone());
         blocking(move || save(&records, record::BACKED_UP, &written)).await
     }
 }

@@ -137,6 +137,15 @@ impl Service {
         Ok(())
     }
 
+    /// The same with the card that a dossier has for her, if it has one.
+    pub(crate) async fn adopt_card_in(&self, dossier: &str) -> Result<(), Problem> {
+        let (id, me) = (self.find(dossier).await?, self.peer.key());
+        match self.peer.with(id, move |open| open.dossier().now().card_of(me).cloned()).await? {
+            Some(card) => self.adopt_card(card).await,
+            None => Ok(()),
+        }
+    }
+
     /// The other keys on the user's card that are not known to be lost.
     pub(super) fn own_devices(&self) -> Vec<Key> {
         let Some(card) = self.own_card() else { return Vec::new() };
