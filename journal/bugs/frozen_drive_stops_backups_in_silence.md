@@ -1,4 +1,4 @@
-# A backup drive that hangs stops backups with no warning (open)
+# A backup drive that hangs stops backups with no warning
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `back_up` (`crates/tideline/src/backup/mod.rs`) holds `turn` with no deadline, and `back_up_to` waits for it. `is_overdue` needs a failure, which only an attempt that ends can give.
 
-**Open.**
+**Fix.** An attempt that has run for 30 seconds is reported, if the last complete one is a day old. A change of folder calls an attempt off after five seconds. No step writes a record once it has waited for the drive, so one that wakes later undoes nothing.
 
-**Test.** The story `stops/frozen_drive_stops_backups_in_silence` is expected to fail.
+**Cost.** A thread stays with the dead drive. A long, healthy backup after a day without one is reported too, until it ends.
+
+**Test.** The story `stops/frozen_drive_stops_backups_in_silence`. It failed before.

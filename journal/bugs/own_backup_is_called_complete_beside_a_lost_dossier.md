@@ -1,4 +1,4 @@
-# A backup is called complete beside a dossier whose history is lost (open)
+# A backup is called complete beside a dossier whose history is lost
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `is_own` in `write_all` (`crates/tideline/src/backup/writing.rs`) skips a copy that is incomplete and has no operations, as a join that has not begun. It does not look at `damaged`. The list is made afresh from the dossiers that pass.
 
-**Open.**
+**Fix.** A damaged copy is never passed over. A dossier that cannot be written fails the attempt, keeps its entry on the list, and has its files read back.
 
-**Test.** The story `wrong/own_backup_is_called_complete_beside_a_lost_dossier` is expected to fail.
+**Cost.** None seen.
+
+**Test.** The story `wrong/own_backup_is_called_complete_beside_a_lost_dossier`. It failed before.

@@ -1,4 +1,4 @@
-# A restored laptop forgets its owner's card (open)
+# A restored laptop forgets its owner's card
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The record `key-card` is not in the backup, and only `note_arrivals` (`crates/tideline/src/people/fetching.rs`) reads the card from a dossier. `take_in` (`backup/restoring.rs`) does not.
 
-**Open.**
+**Fix.** Each history that is taken in is asked for her card, as after `join --all`.
 
-**Test.** The story `wrong/restored_laptop_forgets_its_card` is expected to fail.
+**Cost.** None seen.
+
+**Test.** The story `wrong/restored_laptop_forgets_its_card`. It failed before.

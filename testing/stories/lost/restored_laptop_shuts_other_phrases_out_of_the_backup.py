@@ -3,9 +3,6 @@ the second phrase, and sets a passphrase again, as the guide says. The next back
 laptop knows, and deletes the file that the first phrase opened. That phrase, which is in her safe, no longer brings back any exhibit.
 
 Right: "the earlier phrases go on working". With CONTROL=1 the laptop does not die, and she sets the third passphrase on it.
-
-Fails with: the first phrase no longer restores the exhibit
-Known issue: Other phrases after a restore
 """
 
 from collections.abc import Iterator

@@ -2,9 +2,6 @@
 fails. Two days later the editor shows no warning. She chooses another folder, and that request waits for the dead drive too.
 
 Right: "after a day with no complete backup, every page says so", and no request hangs. With CONTROL=1 the drive is unplugged instead.
-
-Fails with: no page warns
-Known issue: A backup drive that hangs
 """
 
 import json

@@ -4,9 +4,6 @@ those then goes missing, a restore brings back nothing of the dossier, and does 
 
 Right: "an attempt fails if a dossier is damaged", and "a restore names each dossier whose file is missing".
 With CONTROL=1 the disk loses only that edit.
-
-Fails with: the backup is called complete
-Known issue: A backup beside a lost dossier
 """
 
 from collections.abc import Iterator

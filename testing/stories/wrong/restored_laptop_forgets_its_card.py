@@ -2,9 +2,6 @@
 which that dossier would refuse. A dossier that she then starts leaves out her other computers, without a word.
 
 Right: the card comes back with the backup, or is read from the dossier, as it is after `join --all`. With CONTROL=1 she keeps her old laptop.
-
-Fails with: she is told that she has no card
-Known issue: A card after a restore
 """
 
 from collections.abc import Iterator
