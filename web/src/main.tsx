@@ -2,6 +2,7 @@
 // which use format, text and peer.
 
 import { render } from "preact";
+import { pressOneButtonPerDoubleClick } from "./parts/double-clicks";
 import { takeDetour } from "./peer/detour";
 import { App } from "./screens/App";
 import { Blocked, blocksSiteData } from "./screens/Blocked";
@@ -19,6 +20,7 @@ import "./styles/review.css";
 
 showUnseenOnEveryScreen();
 keepMarksOutOfBoxes();
+pressOneButtonPerDoubleClick();
 const app = document.getElementById("app")!;
 if (blocksSiteData()) render(<Blocked />, app);
 else if (!takeDetour()) render(<App />, app);

@@ -170,3 +170,19 @@ test("words that replace a link's keep the link", async ({ office }) => {
     .poll(() => saved(office, ann))
     .toEqual(["See <https://example.org/>our plan</> or our plan."]);
 });
+
+test("replace all says what it passes over, and the key that undoes it works at once", async ({
+  office,
+}) => {
+  const [ann] = await office.found("A cafe and a café.");
+  const page = await office.open(ann);
+  await page.keyboard.press("Control+f");
+  await page.locator("input[name=search]").pressSequentially("cafe");
+  await page.locator("input[name=replace]").pressSequentially("shop");
+  await page.getByRole("button", { name: "replace all" }).click();
+  await expect.poll(() => office.text(ann)).toBe("A shop and a café.");
+  await expect(page.getByText("Not replaced: 1 result")).toBeVisible();
+  await page.keyboard.press("Control+z");
+  await expect.poll(() => office.text(ann)).toBe("A cafe and a café.");
+  await expect(page.locator("input[name=replace]")).toHaveValue("shop");
+});

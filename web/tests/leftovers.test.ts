@@ -22,7 +22,7 @@ async function keepAndLeave(page: Page, laptop: Laptop, words: string) {
   await page.goto(`${laptop.origin}/blank`);
 }
 
-test("a long paste that 0.4.0 kept, and could not read again, is saved", async ({ office }) => {
+test("a long paste that 0.4.0 kept is saved", async ({ office }) => {
   const [ann] = await office.found("Notes:");
   const [{ id }] = await office.ask(ann, "documents");
   const [{ secret, typing_key }, bare] = [await ann.ask("pass"), await barer(ann)];

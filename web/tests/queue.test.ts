@@ -64,3 +64,40 @@ test("however edits cross, the peer ends with the text on screen", () => {
     expect(peers.join(""), `seed ${seed}`).toBe(String(screen));
   }
 });
+
+test("a colleague's key that crosses a move goes with the words that it was typed in", () => {
+  const lines = ["Rent is due.", "The cap is 250.", "4", "Law."];
+  const starts = lines.map((_, nth) =>
+    lines.slice(0, nth).reduce((sum, it) => sum + it.length + 1, 0),
+  );
+  const text = textOf(lines.join("\n"));
+  for (const [own, line] of lines.entries())
+    for (const other of [own - 1, own + 1].filter((it) => lines[it]))
+      for (let offset = 0; offset <= line.length; offset++)
+        for (const [length, insert] of [
+          [0, "0"],
+          [1, ""],
+          [1, "9"],
+        ] as const) {
+          if (offset + length > line.length) continue;
+          const [from, to] = [starts[own], starts[own] + line.length];
+          const move =
+            other < own
+              ? [
+                  { from: starts[other], insert: `${line}\n` },
+                  { from: from - 1, to },
+                ]
+              : [
+                  { from, to: to + 1 },
+                  { from: starts[other] + lines[other].length, insert: `\n${line}` },
+                ];
+          const queue = new Queue(text);
+          queue.push(ChangeSet.of(move, text.length), [], 0);
+          const { shown } = queue;
+          const key = { from: from + offset, to: from + offset + length, insert };
+          const screen = queue.rebase(ChangeSet.of(key, text.length)).apply(shown);
+          const changed = line.slice(0, offset) + insert + line.slice(offset + length);
+          const expected = lines.with(other, changed).with(own, lines[other]);
+          expect([screen.toJSON(), queue.shown.toJSON()]).toEqual([expected, expected]);
+        }
+});

@@ -181,3 +181,31 @@ test("a hub that was visited counts as heard, and one that is down is told of in
     process.kill("SIGKILL");
   }
 });
+
+test("a mention comes first however many documents have changed, and a double click marks one as read", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found("Start.", { Ben: "editor" });
+  for (let nth = 10; nth < 24; nth++)
+    await office.ask(ann, "filing", { make: { name: `Memo ${nth}`, text: "Words." } });
+  const { id: document } = (await office.ask(ann, "documents")).at(-1);
+  await office.ask(ann, "comments", {
+    comment: { document, operations: 1e9, from: 0, to: 5, text: "@ben, look" },
+  });
+  await office.sync(ben, ann);
+  const page = await office.open(ben);
+  await visit(page, "What changed");
+  await expect(page.getByRole("article").first()).toContainText("Ann mentioned you");
+
+  // The second click comes once the next card is under the pointer.
+  const button = (name: string) => card(page, name).getByRole("button", { name: "Mark as read" });
+  await button("Memo 10").click();
+  await expect(card(page, "Memo 10")).toBeHidden();
+  await expect(button("Memo 11")).toBeEnabled();
+  await button("Memo 11").hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await button("Memo 12").click();
+  await expect(card(page, "Memo 12")).toBeHidden();
+  await expect(card(page, "Memo 11")).toBeVisible();
+});

@@ -10,10 +10,17 @@ import {
   setSearchQuery,
 } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
-import { type EditorView, keymap, ViewPlugin, type ViewUpdate } from "@codemirror/view";
+import {
+  type EditorView,
+  keymap,
+  runScopeHandlers,
+  ViewPlugin,
+  type ViewUpdate,
+} from "@codemirror/view";
 import { coalesce } from "../peer/client";
 import { count } from "../words";
 import { isInFigure, PlainQuery } from "./plain-query";
+import { explain } from "./state";
 
 /** So much is searched in a few milliseconds, after which keystrokes get their turn. */
 const COUNTED_AT_ONCE_UNITS = 50_000;
@@ -68,6 +75,41 @@ async function describeMatches(state: EditorState): Promise<string> {
   return selected ? `${selected} of ${count(total, "result")}` : count(total, "result");
 }
 
+/** Says what "replace all" passes over, and lets the keys that undo reach the text until a box is next typed in. */
+class Replacements {
+  private hasReplaced = false;
+
+  constructor(view: EditorView) {
+    view.dom.addEventListener("input", () => (this.hasReplaced = false));
+    view.dom.addEventListener("keydown", (event) => {
+      const isUndo = /^[zy]$/i.test(event.key) && (event.ctrlKey || event.metaKey);
+      const isInPanel = (event.target as Element).closest(".cm-search");
+      if (!this.hasReplaced || !isUndo || !isInPanel) return;
+      runScopeHandlers(view, event, "editor");
+      event.preventDefault();
+    });
+    const tell = ({ target }: Event) => {
+      const passed = (target as Element).matches("[name=replaceAll]") && countInexact(view.state);
+      if (!passed) return;
+      const notice = `Not replaced: ${count(passed, "result")} with other accents, signs or spelling than you typed.`;
+      view.dispatch({ effects: explain.of(notice) });
+    };
+    view.dom.addEventListener("click", tell, { capture: true });
+  }
+
+  update({ transactions }: ViewUpdate) {
+    this.hasReplaced ||= transactions.some(
+      (it) => it.docChanged && it.isUserEvent("input.replace"),
+    );
+  }
+}
+
+function countInexact(state: EditorState): number {
+  const query = getSearchQuery(state);
+  if (!(query instanceof PlainQuery) || !query.valid) return 0;
+  return [...query.getCursor(state)].filter(({ precise }) => !precise).length;
+}
+
 /** The browser's own search would miss all the text that is not drawn, so the key works from anywhere. */
 const findingFromAnywhere = ViewPlugin.define((view) => {
   const find = (event: KeyboardEvent) => {
@@ -86,6 +128,7 @@ export const finding: Extension = [
   keymap.of(searchKeymap),
   findingFromAnywhere,
   ViewPlugin.fromClass(Tally),
+  ViewPlugin.fromClass(Replacements),
   // The panel makes each query afresh, as one of CodeMirror's own.
   EditorState.transactionExtender.of(({ effects }) => {
     const query = effects.find((effect) => effect.is(setSearchQuery))?.value;

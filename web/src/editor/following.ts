@@ -7,9 +7,8 @@ import {
   type Transaction,
 } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
+import { FEWEST_MOVED_UNITS } from "../text/moves";
 
-/** Fewer letters than this may be like others by chance. */
-const FEWEST_UNITS = 8;
 /** So many of the colleagues' latest insertions are searched, since a paste can come before its cut. */
 const INSERTIONS = 8;
 /** Whoever types again within this time is going on with the same words. */
@@ -40,11 +39,11 @@ export class Follower {
     const doc = changes.apply(state.doc);
     this.map(changes);
     changes.iterChangedRanges((_from, _to, from, to) => {
-      if (to - from >= FEWEST_UNITS) this.insertions.unshift({ from, to });
+      if (to - from >= FEWEST_MOVED_UNITS) this.insertions.unshift({ from, to });
     });
     this.insertions.splice(INSERTIONS);
     const cut = (this.cut = cutAround(state, changes) ?? this.cut);
-    if (!cut || cut.words.length < FEWEST_UNITS) return;
+    if (!cut || cut.words.length < FEWEST_MOVED_UNITS) return;
     for (const { from, to } of this.insertions) {
       const offset = placeIn(doc.sliceString(from, to), cut.words);
       if (offset >= 0)
@@ -148,9 +147,9 @@ function cutAround({ doc, selection }: EditorState, changes: ChangeSet): Cut | u
     const [from, to] = [Math.max(first, line.from), Math.min(last, line.to)];
     const isWholeLine = from === line.from && to === line.to;
     const isWithin = isWholeLine ? end <= to : from < start && end < to;
-    if (!isWithin || to - from < (isWholeLine ? 1 : FEWEST_UNITS)) return;
+    if (!isWithin || to - from < (isWholeLine ? 1 : FEWEST_MOVED_UNITS)) return;
     // A short line is known only by the lines that were cut with it.
-    const all = to - from < FEWEST_UNITS ? doc.sliceString(first, last) : undefined;
+    const all = to - from < FEWEST_MOVED_UNITS ? doc.sliceString(first, last) : undefined;
     const origin = all ? first + Number(all.startsWith("\n")) : from;
     cut = {
       words: all?.replace(/^\n|\n$/g, "") ?? doc.sliceString(from, to),

@@ -27,6 +27,11 @@ export function amountOf(news?: News | null): number {
   return news ? news.documents.length + LISTS.filter(([list]) => news[list].total).length : 0;
 }
 
+/** Such a document comes first, and never lies behind “Show more”. */
+function mentionsUser({ remarks }: UnreadDocument): boolean {
+  return remarks.some((it) => it.mentions_you);
+}
+
 /** Why colleagues may have done more than this page knows of. */
 function doubtOf({
   isReachable,
@@ -42,7 +47,7 @@ function doubtOf({
 
 export function Unread({ dossier }: Within) {
   const [readings, setReadings] = useState(0);
-  const [shown, setShown] = useState(DOCUMENTS_AT_A_TIME);
+  const [wanted, setWanted] = useState(DOCUMENTS_AT_A_TIME);
   // The page holds still while it is read, so that nothing is marked as read unseen.
   const { value, failure } = useAnswer(() => dossier.get("unread"), [readings]);
   const marking = useAction();
@@ -52,7 +57,10 @@ export function Unread({ dossier }: Within) {
       setReadings(readings + 1);
       await dossier.readReview();
     });
-  const documents = value?.documents ?? [];
+  const all = value?.documents ?? [];
+  const urgent = all.filter(mentionsUser);
+  const documents = [...urgent, ...all.filter((it) => !mentionsUser(it))];
+  const shown = Math.max(wanted, urgent.length);
   useEffect(() => void dossier.refreshStatus(), [useTicks(NETWORK_REVIEW_MS)]);
   const doubt = doubtOf(dossier);
   const latest = dossier.unread.value;
@@ -103,7 +111,7 @@ export function Unread({ dossier }: Within) {
       ))}
       {documents.length > shown && (
         <div class="buttons start">
-          <button onClick={() => setShown(shown + DOCUMENTS_AT_A_TIME)}>
+          <button onClick={() => setWanted(shown + DOCUMENTS_AT_A_TIME)}>
             Show more of the {count(documents.length, "document")}
           </button>
         </div>

@@ -4,6 +4,7 @@ import { type ChangeDesc, ChangeSet, Text } from "@codemirror/state";
 import { Formatting, mapSpans, type Span } from "../format/formatting";
 import { toFormats, toSlot, toSpans } from "../format/wire";
 import type { Formats, Step, Typed } from "../peer/types";
+import { bringAlong } from "./moves";
 import { editOf, type Passage, passagesOf } from "./passages";
 import { difference, toChanges, toSteps, toUnits } from "./units";
 
@@ -193,12 +194,16 @@ export class Queue {
    */
   rebase(theirs: ChangeSet, { isOwn = false, continues = false } = {}): ChangeSet {
     const edits = this.edits.splice(0);
+    let before = this.confirmed;
     this.shown = this.confirmed = theirs.apply(this.confirmed);
     this.moveEnds(theirs, isOwn ? "elsewhere" : undefined);
     this.shownFormatting = this.confirmedFormatting = this.confirmedFormatting.map(theirs);
     for (const edit of edits) {
-      const ours = edit.changes.map(theirs, !continues);
+      const repair = isOwn ? undefined : bringAlong(before, edit.changes, theirs);
+      let ours = edit.changes.map(theirs, !continues);
       theirs = theirs.map(edit.changes, continues);
+      if (repair) [ours, theirs] = [ours.compose(repair), theirs.compose(repair)];
+      before = edit.changes.apply(before);
       // An edit that only formats is never sent back, so it stays to be confirmed, even if empty.
       if (edit.changes.empty || !ours.empty) this.add(ours, carriedSpans(edit.spans, theirs), edit);
     }

@@ -148,6 +148,7 @@ impl Comparison {
             self.push(after.context_after(end));
         }
         self.add_removed_pictures(&before, old, root);
+        self.add_pictures_of_changed_exhibits([&before, &after], root);
         self.add_moved_pictures([&before, &after], &changes, root);
         let replaced = |Change { old, new }: &Change| Replaced {
             at: old.start as u32,
@@ -187,6 +188,24 @@ impl Comparison {
                 ..opening
             }]);
         }
+    }
+
+    /// Names each picture that both versions have and only one can show, since the other lacks its exhibit.
+    fn add_pictures_of_changed_exhibits(&mut self, sides: [&Side; 2], root: Char) {
+        let views = [sides[1].other, sides[0].other];
+        let [old, new] = views
+            .map(|view| BTreeSet::from_iter(pictures_of(view, root).into_iter().map(|it| it.0)));
+        let mut changed = old.intersection(&new).filter_map(|&id| {
+            match views.map(|view| view.exhibit(id).filter(|it| !it.is_deleted)) {
+                [Some(exhibit), None] => Some((sides[0], exhibit.name)),
+                [None, Some(exhibit)] => Some((sides[1], exhibit.name)),
+                _ => None,
+            }
+        });
+        for (side, name) in changed.by_ref().take(LISTED_RUNS) {
+            self.hunks.push(vec![Run { picture: Some(name), fate: side.fate, ..side.same(0..0) }]);
+        }
+        self.is_cut_short |= changed.next().is_some();
     }
 
     /// Names each picture that both versions have in different places, at each of those.
