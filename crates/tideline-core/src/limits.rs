@@ -16,6 +16,8 @@ pub const RECORDS_IN_FORCE: u32 = 4096;
 pub const SIDES: usize = 64;
 /// How many sentences on either side of one are read, to find where it ended as someone else saw it.
 pub const NEIGHBOURING_SENTENCES: usize = 3;
+/// The style of a line is looked for so many characters before its end.
+pub const CLAUSE_CHARS: u32 = 4096;
 /// Long lines with no stops are judged as one sentence, and not as a list, if they are more than this.
 pub const LIST_ITEMS: usize = 64;
 /// The steps that a survey may spend on any sentence. What takes more is marked instead.

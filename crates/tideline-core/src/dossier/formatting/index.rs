@@ -1,7 +1,10 @@
 //! The formats that count in one version, by document, attribute and rank.
 
+use std::sync::{Arc, OnceLock};
+
 use imbl::{OrdMap, OrdSet};
 
+use super::sweep::{Segment, sweep};
 use crate::{
     Attribute, Char, Dossier, Op,
     dossier::catalogue::{EARLIEST, LATEST, Succession},
@@ -17,6 +20,8 @@ pub(in crate::dossier) struct Formats(OrdMap<Char, Ranked>);
 pub(super) struct Ranked {
     by_rank: OrdSet<(Attribute, Succession)>,
     by_branch: OrdSet<(Attribute, BranchId, Op)>,
+    /// The segments of its paragraph styles, once anyone has asked. Every change to those styles replaces it.
+    styles: Arc<OnceLock<Vec<Segment>>>,
 }
 
 impl Formats {
@@ -26,15 +31,26 @@ impl Formats {
         let key = (format.attribute, dossier.catalogue.succession(&dossier.graph, op));
         let root = dossier.root_of(format.first);
         let place = (format.attribute, dossier.graph.position(op).0, op);
+        if !counts && self.0.get(&root).is_none_or(|ranked| !ranked.by_rank.contains(&key)) {
+            return;
+        }
+        let ranked = self.0.entry(root).or_default();
         if counts {
-            let ranked = self.0.entry(root).or_default();
             ranked.by_rank.insert(key);
             ranked.by_branch.insert(place);
-        } else if self.0.get(&root).is_some_and(|ranked| ranked.by_rank.contains(&key)) {
-            let ranked = self.0.entry(root).or_default();
+        } else {
             ranked.by_rank.remove(&key);
             ranked.by_branch.remove(&place);
         }
+        if format.attribute == Attribute::PARAGRAPH {
+            ranked.styles = Arc::default();
+        }
+    }
+
+    /// The segments of a document that have a paragraph style.
+    pub(super) fn styles(&self, dossier: &Dossier, root: Char) -> &[Segment] {
+        let Some(ranked) = self.0.get(&root) else { return &[] };
+        ranked.styles.get_or_init(|| sweep(dossier, root, ranked.ascending(Attribute::PARAGRAPH)))
     }
 
     pub(super) fn of(&self, root: Char) -> Ranked {

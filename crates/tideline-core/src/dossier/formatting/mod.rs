@@ -184,6 +184,28 @@ impl Dossier {
         self.is_newline(char) || self.root_of(char) == char
     }
 
+    /// Whether any line of a document has a style.
+    pub(super) fn has_styles(&self, root: Char) -> bool {
+        !self.formats.styles(self, root).is_empty()
+    }
+
+    /// The positions that a format covers in the present text, unless it covers nothing.
+    pub(super) fn extent_of(&self, format: &Format) -> Option<Range<u32>> {
+        let (root, view) = (self.root_of(format.first), self.now());
+        let ends = [
+            boundary::Boundary::Before(format.first),
+            boundary::Boundary::end_of(format, self, root)?,
+        ];
+        let [start, end] = ends.map(|it| Slots::new(&view, root).at(it).saturating_sub(1));
+        Some(start..end)
+    }
+
+    /// The style that a head holds, shown or not. Unlike a [`Layer`], this is cheap to ask afresh.
+    pub(super) fn style_on(&self, head: Char) -> &str {
+        let styles = self.formats.styles(self, self.root_of(head));
+        layer::in_force(self, styles, head).map_or("", |it| self.value_of(it))
+    }
+
     pub(super) fn is_newline(&self, char: Char) -> bool {
         self.graph.chars(char..char + 1).eq(['\n'])
     }

@@ -74,8 +74,9 @@ impl Dossier {
         {
             return Vec::new();
         }
+        let is_parting = |head: Char| graph.origin(head).0 < draft && self.is_clause(head);
         if matches!(cut, [only] if is_long_cut(only)) {
-            return clippings(graph, cut.iter(), usize::MAX);
+            return clippings(graph, cut.iter(), usize::MAX, is_parting);
         }
         let ops = cut.iter().flat_map(|it| it.first().0..=it.last().0).map(Op);
         let rubbed = ops.flat_map(|op| graph.piece(op).chars().flatten().map(move |it| (it, op)));
@@ -92,7 +93,8 @@ impl Dossier {
                     letters: letters[sentence].into(),
                 })
             };
-            found.extend(sentences_and_items(&letters).into_iter().filter_map(clipping));
+            let sentences = sentences_and_items(&letters, |it| self.is_clause(place[it].0));
+            found.extend(sentences.into_iter().filter_map(clipping));
         }
         found
     }

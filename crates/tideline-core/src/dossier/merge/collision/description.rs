@@ -404,6 +404,7 @@ impl Excerpt {
             runs_into(&text, space, self.letters[next.start])
         };
         if next.is_some()
+            && !self.is_parted_from_next(dossier, sentence)
             && self.is_marked(dossier, whole.end, reader)
             && own.wordings(&sights, &parties.rivals, &parties.losses, reader).iter().any(runs_on)
         {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     reader::Reader,
-    sentence::{CONTEXT_CHARS, ends_before_anything, is_open_ended, sentences},
+    sentence::{CONTEXT_CHARS, ends_before_anything, is_open_ended},
 };
 use crate::{Char, Dossier, bits::stretches};
 
@@ -53,7 +53,7 @@ impl Excerpt {
         let (chars, letters) = shown(dossier, root, start..end, reader)?;
         let mut excerpt = Self { root, start, chars, letters, sentences: Vec::new() };
         loop {
-            excerpt.cut_into_sentences();
+            excerpt.cut_into_sentences(dossier);
             let Range { start, end } = excerpt.extent();
             match excerpt.lacks(positions, neighbours, length) {
                 [false, false] => return Some(excerpt),
@@ -96,8 +96,8 @@ impl Excerpt {
         self.start..self.start + self.chars.len() as u32
     }
 
-    fn cut_into_sentences(&mut self) {
-        self.sentences = sentences(&self.letters);
+    fn cut_into_sentences(&mut self, dossier: &Dossier) {
+        self.sentences = dossier.sentences_of(&self.letters, |it| self.chars[it]);
         if self.start > 0 {
             // Whether a sentence ends so near the start may depend on what comes before that.
             let unsure = self.sentences.partition_point(|it| it.end < CONTEXT_CHARS);
@@ -126,11 +126,19 @@ impl Excerpt {
     }
 
     /// Whether a sentence would end where it does whatever letter the next began with.
-    pub fn ends_firmly(&self, sentence: usize) -> bool {
+    pub fn ends_firmly(&self, dossier: &Dossier, sentence: usize) -> bool {
         let (end, next) = (self.sentences[sentence].end, self.sentences.get(sentence + 1));
         next.is_some_and(|it| {
             ends_before_anything(&self.letters[..end], &self.letters[end..it.start])
+                || self.is_parted_from_next(dossier, sentence)
         })
+    }
+
+    /// Whether a [clause](super::clauses) ends or begins between a sentence and the next.
+    pub fn is_parted_from_next(&self, dossier: &Dossier, sentence: usize) -> bool {
+        let (end, next) = (self.sentences[sentence].end, self.sentences.get(sentence + 1));
+        let newline = next.and_then(|it| (end..it.start).find(|&it| self.letters[it] == '\n'));
+        newline.is_some_and(|it| dossier.parts_clauses(&self.letters, |it| self.chars[it], it))
     }
 
     /// Whether a sentence ends with no stop, on the line before the next.

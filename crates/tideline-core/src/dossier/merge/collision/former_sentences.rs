@@ -1,13 +1,14 @@
 //! Choices that were made while the items of a list were read as one sentence.
 //!
-//! Up to version 0.3, a line that ends in ":" or ";" could run on into the next. Whoever kept such a list as it read
+//! Up to version 0.3, a line that ends in ":" or ";" could run on into the next. Up to 0.4 so could a
+//! [clause](super::clauses), or a sentence that ends in a footnote's sign. Whoever kept such a list as it read
 //! named it by the fingerprint of all its lines, and has settled each of them.
 
 use super::{
     excerpt::Excerpt,
     inquiry::{Inquiry, fingerprint_of},
     reader::Reader,
-    sentence::{ends_item, ran_on},
+    sentence::{SIGN, ends_item, ran_on},
     stretch::Stretch,
 };
 use crate::{Edit, graph::Effect, limits};
@@ -22,7 +23,12 @@ impl Inquiry<'_> {
         );
         let follows_item = before.contains('\n')
             && [":", ";", "and", " or"].iter().any(|it| before.trim_end().ends_with(it));
-        (follows_item || ends_item(self.text)) && self.find_choice_of_list(reader).is_some()
+        let has_sign = before.contains(SIGN) || self.text.last() == Some(&SIGN);
+        let lacks_stop = self.text.last() != Some(&'.') || !before.trim_end().ends_with('.');
+        let may_be_clause =
+            lacks_stop && stretch.dossier.has_styles(stretch.dossier.root_of(self.first()));
+        (follows_item || ends_item(self.text) || has_sign || may_be_clause)
+            && self.find_choice_of_list(reader).is_some()
     }
 
     fn find_choice_of_list(&self, reader: &mut Reader) -> Option<()> {
@@ -31,7 +37,11 @@ impl Inquiry<'_> {
         let list_in = |excerpt: &Excerpt| {
             let own = excerpt.at(&(at..at)).find(|&it| excerpt.positions(it).start == at)?;
             let joins = |it: &usize| {
-                ran_on(&excerpt.letters, &excerpt.sentences[it - 1], &excerpt.sentences[*it])
+                ran_on(
+                    &excerpt.letters,
+                    [&excerpt.sentences[it - 1], &excerpt.sentences[*it]],
+                    true,
+                )
             };
             let earlier = (1..=own).rev().take(limits::LIST_ITEMS).take_while(joins).count();
             let later = (own + 1..excerpt.sentences.len())
@@ -53,8 +63,10 @@ impl Inquiry<'_> {
             if self.stretch.sight(op).is_current(&changes) {
                 self.spend(stretch.counted_chars / limits::STEPS_PER_CHAR)?;
                 let reading = stretch.sight(op).reading();
-                let mut lists =
-                    reading.sentences.chunk_by(|one, next| ran_on(&reading.letters, one, next));
+                let (letters, sentences) = (&reading.letters, &reading.sentences);
+                let mut lists = [false, true].into_iter().flat_map(|joins_items| {
+                    sentences.chunk_by(move |one, next| ran_on(letters, [one, next], joins_items))
+                });
                 if lists.any(|it| {
                     it.len() > 1
                         && fingerprint_of(&reading.letters[it[0].start..it[it.len() - 1].end])

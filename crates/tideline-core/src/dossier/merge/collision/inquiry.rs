@@ -125,7 +125,7 @@ impl Stretch<'_> {
     /// is among them only if it decides where they end, so that a record names no more than it must.
     pub fn surroundings_of(&self, excerpt: &Excerpt, sentences: Range<usize>) -> Cells {
         let cells = self.cells_between(excerpt.surroundings(&sentences));
-        cells.start..cells.end - usize::from(excerpt.ends_firmly(sentences.end - 1))
+        cells.start..cells.end - usize::from(excerpt.ends_firmly(self.dossier, sentences.end - 1))
     }
 }
 

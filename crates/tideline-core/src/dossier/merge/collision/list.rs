@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range};
 use super::{
     change::Cells,
     inquiry::Inquiry,
-    sentence::{is_leading_word, is_open_ended, is_space, sentences},
+    sentence::{is_leading_word, is_open_ended, is_space, sentences_parted},
     stretch::Contribution,
 };
 use crate::limits;
@@ -98,8 +98,12 @@ fn words(line: &[char]) -> impl DoubleEndedIterator<Item = &[char]> {
     line.split(|&it| is_space(it)).filter(|word| !word.is_empty())
 }
 
-/// The sentences of a text that was cut or pasted, where each line of what may be a part of a list is one.
-pub(super) fn sentences_and_items(text: &[char]) -> Vec<Range<usize>> {
+/// The sentences of a text that was cut or pasted, where each line of what may be a part of a list is one. One also ends
+/// at each newline whose index `is_parting`.
+pub(super) fn sentences_and_items(
+    text: &[char],
+    is_parting: impl Fn(usize) -> bool,
+) -> Vec<Range<usize>> {
     let items = |sentence: Range<usize>| {
         let (lines, mut next) = (text[sentence.clone()].split(|&it| it == '\n'), sentence.start);
         if !lines.clone().all(is_item) {
@@ -111,5 +115,5 @@ pub(super) fn sentences_and_items(text: &[char]) -> Vec<Range<usize>> {
         };
         lines.map(range).collect()
     };
-    sentences(text).into_iter().flat_map(items).collect()
+    sentences_parted(text, is_parting).into_iter().flat_map(items).collect()
 }

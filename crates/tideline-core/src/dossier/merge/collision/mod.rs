@@ -36,6 +36,7 @@ mod change;
 mod choice;
 mod claim_record;
 mod claims;
+mod clauses;
 mod contrary;
 mod crossing;
 mod cuts;

@@ -7,6 +7,7 @@
 //! A copy must lie within one insertion, so the note of a typed one names only its first keystroke.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
@@ -19,7 +20,7 @@ use super::{
     past_cuts::PastCuts,
     replacement::parts,
     rewrites::Concordance,
-    sentence::{is_space, sentences},
+    sentence::{is_space, sentences, without_signs},
 };
 use crate::{
     Author, Char, Edit, Move, Op, Refusal,
@@ -120,7 +121,14 @@ impl Author<'_> {
         if cuts.is_empty() && past_cuts.is_empty() {
             return Vec::new();
         }
-        let pastes = clippings(graph, recent.iter().filter(is_paste).filter(|_| !is_typing), room);
+        // What is being pasted has no styles yet. If clauses were cut, it is taken line by line as they are.
+        let has_clauses = LazyCell::new(|| {
+            let heads = cuts.iter().map(|it| it.chars[0]).filter(|&it| self.is_placed(it));
+            let mut heads = heads.map(|it| self.dossier().text.previous(it));
+            heads.any(|it| self.dossier().is_head(it) && self.dossier().is_clause(it))
+        });
+        let pastes = recent.iter().filter(is_paste).filter(|_| !is_typing);
+        let pastes = clippings(graph, pastes, room, move |_| *has_clauses);
         let pastes = with_parts(pastes);
         let typed = self.typed_sentences(&recent);
 
@@ -337,7 +345,7 @@ fn pasted_moves<'a>(
 impl Clipping {
     /// Whether it ends as a sentence or a clause does.
     pub fn is_finished(&self) -> bool {
-        self.letters.last().is_some_and(|&it| is_stop(it))
+        without_signs(&self.letters).last().is_some_and(|&it| is_stop(it))
     }
 }
 
@@ -359,11 +367,13 @@ pub(super) fn clipped_chars(piece: &Piece) -> usize {
     if is_clipping && count >= limits::MOVED_CHARS { count } else { 0 }
 }
 
-/// The clippings of as many of the latest pieces as there is room for, the latest first.
+/// The clippings of as many of the latest pieces as there is room for, the latest first. A sentence ends at any newline
+/// that `is_parting`.
 pub(super) fn clippings<'a>(
     graph: &Graph,
     pieces: impl DoubleEndedIterator<Item = &'a Piece<'a>>,
     mut room: usize,
+    is_parting: impl Fn(Char) -> bool,
 ) -> Vec<Clipping> {
     let mut clippings = Vec::new();
     for piece in pieces.rev() {
@@ -376,7 +386,8 @@ pub(super) fn clippings<'a>(
             chars: chars[it.clone()].into(),
             letters: letters[it].into(),
         };
-        clippings.extend(sentences_and_items(&letters).into_iter().map(clipping));
+        let sentences = sentences_and_items(&letters, |it| is_parting(chars[it]));
+        clippings.extend(sentences.into_iter().map(clipping));
     }
     clippings
 }

@@ -106,6 +106,8 @@ impl Inquiry<'_> {
             let is_remnant = is_dropped && !stands.is_empty() && stands == unseen;
             stands.retain(|_| !is_remnant);
             let [old, new] = [&had, &stands].map(|it| self.trimmed_letters(it.iter()));
+            let is_clause = head.is_some_and(|it| stretch.dossier.is_clause(stretch.chars[it]));
+            let is_whole = |line: &[char]| is_whole(line) || is_clause && !line.is_empty();
             // A first line that is gone has left its newline behind, which a mark of its own mends.
             let is_other = old != new
                 && !is_theirs

@@ -351,7 +351,8 @@ impl Inquiry<'_> {
         let all = 0..self.stretch.chars.len();
         let cells = Vec::from_iter(all.filter(|&it| self.stretch.is_shown(it) != is_flipped(it)));
         let letters = Vec::from_iter(cells.iter().map(|&it| self.stretch.letter(it)));
-        let found = sentences(&letters).into_iter().map(|it| cells[it].to_vec());
+        let found = self.stretch.dossier.sentences_of(&letters, |it| self.stretch.chars[cells[it]]);
+        let found = found.into_iter().map(|it| cells[it].to_vec());
         found
             .filter(|it| it.iter().any(|&it| is_flipped(it) && self.with_gaps.contains(&it)))
             .collect()

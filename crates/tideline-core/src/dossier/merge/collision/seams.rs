@@ -8,7 +8,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{moves::is_stop, sentence::is_space};
+use super::{
+    moves::is_stop,
+    sentence::{SIGN, is_space},
+};
 use crate::{Anchor, Char, Dossier, graph::Effect, limits};
 
 /// A shorter word may well be repeated on purpose.
@@ -54,7 +57,8 @@ impl Dossier {
             return false;
         }
         let (before, after) = (self.written_beside(right)[0], self.written_beside(left)[1]);
-        let is_final = is_stop(one) || one == ':';
+        let is_final =
+            is_stop(one) || one == ':' || one == SIGN && after.is_none_or(|it| it == '\n');
         if next == '\n' {
             let mut deletions_of = self.counted_deletions_of();
             return !is_final
@@ -65,8 +69,16 @@ impl Dossier {
         }
         let ended_line = after.map_or(graph.is_in_lines(left), |it| it == '\n');
         let are_apart = || self.are_concurrent([left, right].map(|it| graph.origin(it).0));
+        let began_line = before.map_or_else(|| self.began_document(right), |it| it == '\n');
         next.is_alphanumeric()
-            && (is_final && ended_line || before == Some('\n') && (is_final || are_apart()))
+            && ((is_final || began_line) && ended_line
+                || before == Some('\n') && (is_final || are_apart()))
+    }
+
+    /// Whether the insertion of a character was made in a blank document.
+    fn began_document(&self, char: Char) -> bool {
+        let effect = self.graph.piece(self.graph.origin(char).0).effect();
+        matches!(effect, Effect::Pasted { anchor, .. } if anchor == Anchor::after(self.root_of(char)))
     }
 
     /// Whether a new line is only one word, which was written in the middle of a line or in place of such a one.

@@ -2,9 +2,9 @@
 //! and uses no table of Unicode properties that could change with the compiler.
 //!
 //! A sentence ends at a full stop, question mark or exclamation mark that has a space after it and
-//! after any closing quotes, unless that is the stop of an abbreviation or an initial. It also ends
-//! at the end of a line, unless the line may be prose that was wrapped by hand, and does not end as an item
-//! of a list does: in ":", ";", "; and" or "; or". Where that is a
+//! after any closing quotes or signs of footnotes, unless that is the stop of an abbreviation or an initial. It always
+//! ends with a [recorded clause](super::clauses), and before one. It also ends at the end of any other line, unless the line may
+//! be prose that was wrapped by hand, and does not end as an item of a list does: in ":", ";", "; and" or "; or". Where that is a
 //! guess, the sentence goes on: a wrong join costs a needless mark, but a wrong cut hides one.
 
 use std::ops::Range;
@@ -40,12 +40,24 @@ const SHORT_FORM_CHARS: usize = 6;
 /// A line with fewer words than this was not wrapped for being too long.
 const WRAPPED_WORDS: usize = 5;
 
-/// The sentences of a text, in order, without the space around them.
+/// The character that refers to a footnote.
+pub(super) const SIGN: char = '†';
+
+/// The sentences of a text whose styles are not known, in order, without the space around them.
 pub(in crate::dossier) fn sentences(text: &[char]) -> Vec<Range<usize>> {
+    sentences_parted(text, |_| false)
+}
+
+/// The same, where one ends at each newline whose index `is_parting`. That is asked only if the letters leave it open.
+pub(super) fn sentences_parted(
+    text: &[char],
+    is_parting: impl Fn(usize) -> bool,
+) -> Vec<Range<usize>> {
     let (mut sentences, mut open) = (Vec::new(), None::<Range<usize>>);
     for (index, &letter) in text.iter().enumerate().filter(|it| !is_space(*it.1)) {
         let has_ended = |&mut Range { end, .. }: &mut Range<usize>| {
             ends_between(&text[end.saturating_sub(CONTEXT_CHARS)..end], &text[end..index], letter)
+                || (end..index).any(|it| text[it] == '\n' && is_parting(it))
         };
         sentences.extend(open.take_if(has_ended));
         open.get_or_insert(index..index).end = index + 1;
@@ -86,27 +98,37 @@ fn ends_between(text: &[char], space: &[char], next: char) -> bool {
     }
     let has_stop = ends_in_stop(text, next);
     match space.iter().filter(|&&it| it == '\n').count() {
-        0 => has_stop && !may_be_short_form(text, next),
+        0 => has_stop && !may_be_short_form(without_signs(text), next),
         1 => has_stop || ends_item(text) || !is_wrapped(text, next),
         _ => true,
     }
 }
 
+/// A text without the signs of footnotes at its end.
+pub(super) fn without_signs(text: &[char]) -> &[char] {
+    let signs = text.iter().rev().take(2).take_while(|&&it| it == SIGN).count();
+    &text[..text.len() - signs]
+}
+
 /// Whether a line ends as the lead of a list does, or one of its items.
 pub(super) fn ends_item(text: &[char]) -> bool {
+    let text = without_signs(text);
     matches!(text, [.., ':' | ';'] | [.., ';', ' ', 'a', 'n', 'd'] | [.., ';', ' ', 'o', 'r'])
 }
 
-/// Whether two sentences of a text were read as one before [`ends_item`] parted them.
-pub(super) fn ran_on(text: &[char], one: &Range<usize>, next: &Range<usize>) -> bool {
-    let (before, letter) =
-        (&text[one.end.saturating_sub(CONTEXT_CHARS)..one.end], text[next.start]);
-    let newlines = text[one.end..next.start].iter().filter(|&&it| it == '\n');
-    newlines.count() == 1 && ends_item(before) && is_wrapped(before, letter)
+/// Whether two sentences of a text were read as one while neither styles nor signs parted them; and if
+/// `joins_items`, while [`ends_item`] did not either.
+pub(super) fn ran_on(text: &[char], [one, next]: [&Range<usize>; 2], joins_items: bool) -> bool {
+    let before = &text[one.end.saturating_sub(CONTEXT_CHARS)..one.end];
+    let before = Vec::from_iter(before.iter().map(|&it| if it == SIGN { '‡' } else { it }));
+    let (space, letter) = (&text[one.end..next.start], text[next.start]);
+    let is_item = space.iter().filter(|&&it| it == '\n').count() == 1 && ends_item(&before);
+    !ends_between(&before, space, letter) || joins_items && is_item && is_wrapped(&before, letter)
 }
 
 /// Whether a text ends in a stop that is not known to be an abbreviation's, given the `next` letter.
 fn ends_in_stop(text: &[char], next: char) -> bool {
+    let text = without_signs(text);
     let closing = text.iter().rev().take(2).take_while(|&&it| is_closing(it)).count();
     match text[..text.len() - closing].split_last() {
         Some(('.', before)) => closing > 0 || !ends_in_abbreviation(before, next),
@@ -224,6 +246,13 @@ mod tests {
         let items =
             ["The Tenant shall pay:", "a charge of £3,200;", "the rates; or", "a fee; and", "tax."];
         assert_eq!(cut(&items.join("\n")), items);
+    }
+
+    #[test]
+    fn the_sign_of_a_footnote_hides_no_end_and_makes_none() {
+        let all = ["Pay rent.†", "He said \"no.\"†", "Ask Mr.† Hale† now.††", "It is due."];
+        assert_eq!([" ", "\n"].map(|it| cut(&all.join(it))), [all; 2]);
+        assert_eq!(cut("a charge of £3,200;†\nthe rates.").len(), 2);
     }
 
     #[test]

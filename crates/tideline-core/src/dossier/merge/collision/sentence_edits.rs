@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use super::sentence::sentences;
 use crate::{Char, Dossier, Op};
 
 /// So many characters are read on either side of a place, for the ends of its sentences.
@@ -12,8 +11,10 @@ impl Dossier {
     /// Some positions, widened to the whole of each sentence that they touch.
     pub fn sentences_around(&self, root: Char, positions: Range<u32>) -> Range<u32> {
         let first = positions.start.saturating_sub(REACH);
-        let text = self.text_at(root, first..positions.end.saturating_add(REACH));
-        let all = sentences(&Vec::from_iter(text.chars())).into_iter();
+        let chars = self.text.chars_at(root, first..positions.end.saturating_add(REACH));
+        let chars = Vec::from_iter(chars.flatten());
+        let letters = Vec::from_iter(self.spell(&chars).chars());
+        let all = self.sentences_of(&letters, |it| chars[it]).into_iter();
         all.map(|it| first + it.start as u32..first + it.end as u32)
             .filter(|it| it.start <= positions.end && positions.start <= it.end)
             .fold(positions.clone(), |all, it| all.start.min(it.start)..all.end.max(it.end))

@@ -8,7 +8,6 @@ use super::{
     deletions::{Deletion, Manner},
     excerpt::Excerpt,
     reader::{LOOKUP_STEPS, Reader},
-    sentence::sentences,
 };
 use crate::{Char, ClaimKind, Dossier, Op, bits::masks, graph::BranchId, limits};
 
@@ -313,7 +312,8 @@ impl<'a> Stretch<'a> {
         let mut cells = Vec::with_capacity(is_shown.iter().filter(|&&it| it).count());
         cells.extend((0..chars.len()).filter(|&cell| is_shown[cell]));
         let letters = Vec::from_iter(cells.iter().map(|&cell| self.letter(cell)));
-        Reading { sentences: sentences(&letters), cells, letters, end: chars.len() }
+        let sentences = self.dossier.sentences_of(&letters, |it| chars[cells[it]]);
+        Reading { sentences, cells, letters, end: chars.len() }
     }
 
     /// The index of the first of its characters that does not come before this one.

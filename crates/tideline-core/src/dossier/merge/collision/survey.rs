@@ -1,7 +1,7 @@
 //! Finding all the collisions of a dossier, and keeping that list up to date.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
@@ -17,7 +17,7 @@ use super::{
     reader::Reader,
 };
 use crate::{
-    Char, Dossier, Edit, Move, Op, OpId, Refusal,
+    Attribute, Char, Dossier, Edit, Move, Op, OpId, Refusal,
     codec::{self, Put},
     graph::{Effect, Piece},
     limits, parallel,
@@ -308,7 +308,7 @@ impl Survey {
     fn changed_chars(&self, dossier: &Dossier) -> Option<Vec<Range<Char>>> {
         let (graph, end) = (&dossier.graph, self.end_in(dossier)?);
         let place = |op| places_of(&graph.piece(op).effect()).map(|at| at..at + 1);
-        let mut changed = Vec::new();
+        let (mut changed, mut restyled) = (Vec::new(), BTreeMap::<Char, Vec<_>>::new());
         let mut add = |piece: Piece| {
             match piece.effect() {
                 Effect::Edit(Edit::Restored(_)) => return None,
@@ -317,6 +317,15 @@ impl Survey {
                 }
                 Effect::Edit(Edit::Choose { marks, .. }) => {
                     changed.extend(marks.iter().copied().flat_map(place));
+                }
+                Effect::Edit(Edit::Format(it))
+                    if it.attribute == Attribute::PARAGRAPH || it.attribute.is_line_record() =>
+                {
+                    let root = dossier.root_of(it.first);
+                    if it.attribute == Attribute::PARAGRAPH || dossier.has_styles(root) {
+                        restyled.entry(root).or_default().extend(dossier.extent_of(it));
+                        changed.push(it.first..it.first + 1);
+                    }
                 }
                 Effect::Edit(Edit::Claim(claim)) => changed.extend(claim.ranges.iter().cloned()),
                 Effect::Edit(Edit::Answer(_) | Edit::Rely(_)) => {
@@ -335,7 +344,8 @@ impl Survey {
                 graph.pieces_on(branch, old).try_for_each(&mut add)?;
             }
         }
-        few(changed)
+        let changed = few(changed)?;
+        few([dossier.restyled_lines(&changed, restyled, REVISED_CHARS)?, changed].concat())
     }
 
     /// Finds which of some sentences are collisions.

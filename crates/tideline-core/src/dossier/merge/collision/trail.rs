@@ -253,7 +253,7 @@ impl Dossier {
     }
 
     /// The counted notes of moves that the author of a cut has signed for it.
-    pub(super) fn notes_of_cut(&self, cut: Op) -> impl Iterator<Item = Op> {
+    pub(in crate::dossier) fn notes_of_cut(&self, cut: Op) -> impl Iterator<Item = Op> {
         let graph = &self.graph;
         let counted =
             self.collision_index.copies.notes_of(cut).filter(|&it| self.verdicts.counts(graph, it));

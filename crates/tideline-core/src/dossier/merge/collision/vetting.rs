@@ -15,6 +15,7 @@ use super::{
     list::items_in,
     other_lines::is_whole,
     relocation::Rival,
+    stretch::Stretch,
     twice_moved::are_alike,
     written_lines::{Draft, LineId, WrittenLines},
 };
@@ -152,7 +153,12 @@ impl<'a> Vetting<'a> {
     fn is_wrapped(&self, line: LineId) -> bool {
         let text =
             |it: &Draft| Vec::from_iter(it.cells.iter().map(|&it| self.inquiry.stretch.letter(it)));
-        self.written.drafts(line).iter().map(|it| is_whole(&text(it))).max() == Some(false)
+        let Stretch { dossier, chars, .. } = self.inquiry.stretch;
+        let is_clause =
+            |it: &Draft| it.newlines.iter().flatten().all(|&it| dossier.is_clause(chars[it]));
+        let is_whole =
+            |it: &Draft| is_whole(&text(it)) || it.newlines != [None; 2] && is_clause(it);
+        self.written.drafts(line).iter().map(is_whole).max() == Some(false)
     }
 
     fn spell(&self, letters: &[Letter]) -> String {

@@ -12,6 +12,8 @@ pub enum Layout {
     /// Lists of sub-clauses, whose lines end in ":", ";", "; and" and ".".
     Lists,
     Rows,
+    /// Numbered clauses. Some end in a footnote's sign, and some have no full stop.
+    Numbered,
 }
 
 /// One line.
@@ -57,8 +59,10 @@ impl Clauses {
             Layout::Sentences => " pounds.",
             Layout::Lists => [" pounds for:", " pounds;", " pounds; and", " pounds."][nth % 4],
             Layout::Rows => "",
+            Layout::Numbered => [" pounds", " pounds.†", " pounds.", " pounds†"][nth % 4],
         };
-        let is_sub_clause = self.layout == Layout::Lists && !ending.ends_with(':');
+        let is_sub_clause = self.layout == Layout::Lists && !ending.ends_with(':')
+            || self.layout == Layout::Numbered && nth % 3 == 2;
         let initial = letter(nth * 17);
         let initial = if is_sub_clause { initial } else { initial.to_ascii_uppercase() };
         let (name, word) = (format!("{initial}{stem}son"), format!("un{stem}ly"));

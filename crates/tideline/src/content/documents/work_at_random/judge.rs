@@ -46,11 +46,11 @@ impl Screen {
             let passages = card.elsewhere.iter().map(|it| (it.at, &it.text));
             others.chain(passages).chain([(card.at, &card.text)])
         });
-        let places =
-            Vec::from_iter(places.map(|(at, text)| (at as usize, at as usize + text.len())));
+        let places = places.map(|(at, text)| (at as usize, at as usize + text.chars().count()));
+        let places = Vec::from_iter(places);
         let mut next = 0;
         let judged = |line: &'_ str| {
-            let (start, end) = (next, next + line.len());
+            let (start, end) = (next, next + line.chars().count());
             next = end + 1;
             places.iter().any(|it| it.0 <= end && start <= it.1)
         };

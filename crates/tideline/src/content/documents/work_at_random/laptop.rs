@@ -1,7 +1,8 @@
 //! One person's replica, which is changed by the same plans as the program signs.
 
 use tideline_core::{
-    Author, Char, Dossier, Founding, Op, Pack, Refusal, Revision, Role, Signer, graph::Cut,
+    Attribute, Author, Char, Dossier, Founding, Op, Pack, Refusal, Revision, Role, Signer, Span,
+    Spans, Survey, graph::Cut,
 };
 
 use super::super::{Edit, folder_plan::FolderPlan, round_trips::RoundTrips};
@@ -41,6 +42,14 @@ impl Laptop {
         signers.map(|signer| Self { dossier: admin.dossier.clone(), signer })
     }
 
+    /// The same, where each line is a numbered clause.
+    pub fn team_with_numbers(salt: [u8; 32], text: String) -> [Self; 3] {
+        let [mut admin, others @ ..] = Self::team(salt, text);
+        admin.number_lines();
+        let [ben, cy] = others.map(|it| Self { dossier: admin.dossier.clone(), ..it });
+        [admin, ben, cy]
+    }
+
     fn sign<T>(&mut self, write: impl FnOnce(&mut Author) -> Result<T, Refusal>) -> T {
         let mut author = self.dossier.author(&self.signer, 0);
         let result = write(&mut author).unwrap();
@@ -56,8 +65,20 @@ impl Laptop {
         self.dossier.now().text(self.root())
     }
 
+    fn number_lines(&mut self) {
+        let (root, text) = (self.root(), self.text());
+        let heads = (1..).zip(text.chars()).filter(|it| it.1 == '\n').map(|it| it.0);
+        let span = |slot| Span { attribute: Attribute::PARAGRAPH, slots: slot..slot + 1, value: 0 };
+        let spans = [0].into_iter().chain(heads).map(span).collect();
+        let spans = Spans { spans, values: vec!["number 0".into()] };
+        self.sign(|author| author.format(root, &[], &spans));
+    }
+
+    /// Replaces some bytes of the text.
     pub fn edit(&mut self, at: usize, delete: usize, insert: &str) {
-        let (at, delete, insert) = (at as u32, delete as u32, insert.into());
+        let text = self.text();
+        let [at, delete] = [0..at, at..at + delete].map(|it| text[it].chars().count() as u32);
+        let insert = insert.into();
         let edit = Edit { document: "lease".into(), at, from: None, delete, insert };
         let plan = edit.plan(&self.dossier, Some(self.root())).unwrap().unwrap();
         self.sign(|author| author.revise(&[plan]));
@@ -124,6 +145,20 @@ impl Laptop {
                 self.restore(people);
             }
         }
+    }
+
+    /// Whether a survey that was last made on `earlier` finds, once updated, what a fresh one does.
+    pub fn updates_survey_of(&self, earlier: &Self) -> bool {
+        let mut survey = Survey::of(&earlier.dossier);
+        survey.update(&self.dossier);
+        survey.places().eq(Survey::of(&self.dossier).places())
+    }
+
+    /// Gives a style to the line that begins at a position.
+    pub fn style_line(&mut self, slot: u32, style: &str) {
+        let spans = vec![Span { attribute: Attribute::PARAGRAPH, slots: slot..slot + 1, value: 0 }];
+        let (root, spans) = (self.root(), Spans { spans, values: vec![style.into()] });
+        self.sign(|author| author.format(root, &[], &spans));
     }
 
     pub fn cards(&self) -> Vec<Collision> {

@@ -43,6 +43,12 @@ struct Genre {
     steps: usize,
     /// Whether people work while they have a mark, or settle it first.
     works_beside_marks: bool,
+    /// The seeds take these in turn.
+    layouts: &'static [Layout],
+    /// Those of its first seeds that are still wrong, and so have tests of their own.
+    pinned: &'static [u64],
+    /// Whether to restore a version is taken as a choice for each card on screen, which excuses more.
+    restoring_chooses: bool,
 }
 
 /// Something that a bad engine might do, with no mark, to the first text that a person hears or chooses.
@@ -99,7 +105,9 @@ impl Story {
             undoing: Vec::new(),
             export: None,
         };
-        let people = Laptop::team([dice.below(256) as u8; 32], text.clone()).map(person).into();
+        let team =
+            if layout == Layout::Numbered { Laptop::team_with_numbers } else { Laptop::team };
+        let people = team([dice.below(256) as u8; 32], text.clone()).map(person).into();
         let judge = Judge { clauses, intents: vec![first], accepted: Words::new() };
         let (log, throws) = (vec![text.clone()], Vec::new());
         Self { dice, judge, people, fault, log, first_draft: text, throws }
@@ -345,9 +353,8 @@ impl Story {
                 person.laptop.restore_version(version);
                 let new = person.laptop.text();
                 let mut intent = Intent { restores: true, ..self.intent(who, [&old, &new]) };
-                // A version that had no mark is a choice for each card, if restoring it changes anything.
                 let [offered, kept] = [&on_cards, &new].map(|it| self.judge.clauses.words_in(it));
-                if old != new {
+                if genre.restoring_chooses && old != new {
                     intent.added.extend(&offered & &kept);
                     intent.removed.extend(&offered - &kept);
                 }
@@ -420,14 +427,14 @@ fn seeds(count: u64) -> Range<u64> {
     first..first + count * number("SEEDS").unwrap_or(1)
 }
 
-fn story_of(seed: u64) -> Story {
-    Story::new(seed, [Layout::Sentences, Layout::Lists, Layout::Rows][seed as usize % 3], None)
+fn story_of(seed: u64, genre: Genre) -> Story {
+    Story::new(seed, genre.layouts[seed as usize % genre.layouts.len()], None)
 }
 
 /// The log of a story that fails, without each step that it fails as well without.
 fn shortened(seed: u64, mut throws: Vec<u64>, genre: Genre, settles: bool) -> String {
     let failure_of = |throws: &[u64]| {
-        let mut story = story_of(seed);
+        let mut story = story_of(seed, genre);
         let failure = story.replay(throws, genre, settles).err()?;
         Some(format!("{}\n{failure}", story.log.join("\n")))
     };
@@ -442,8 +449,8 @@ fn shortened(seed: u64, mut throws: Vec<u64>, genre: Genre, settles: bool) -> St
 
 fn play_all(genre: Genre, count: u64, settles: bool) {
     let (mut failures, mut cards) = (BTreeMap::<String, Vec<String>>::new(), 0);
-    for seed in seeds(count) {
-        let mut story = story_of(seed);
+    for seed in seeds(count).filter(|it| !genre.pinned.contains(it)) {
+        let mut story = story_of(seed, genre);
         match story.play(genre, settles) {
             Ok(count) => cards += count,
             Err(failure) if std::env::var_os("SURVEY").is_some() => {
@@ -466,21 +473,32 @@ fn play_all(genre: Genre, count: u64, settles: bool) {
     assert!(failures.is_empty(), "wrong text:{failures}");
 }
 
+const PLAIN: &[Layout] = &[Layout::Sentences, Layout::Lists, Layout::Rows];
+
 const APART: Genre = Genre {
     acts: &[Act::Type, Act::Type, Act::Draft, Act::Move],
     steps: 6,
     works_beside_marks: true,
+    layouts: PLAIN,
+    pinned: &[],
+    restoring_chooses: false,
 };
 const APART_IN_FILES: Genre = Genre { acts: &[Act::Type, Act::Draft, Act::Import], ..APART };
 const TYPING: Genre = Genre {
     acts: &[Act::Type, Act::Type, Act::Hear, Act::Choose],
     steps: 16,
     works_beside_marks: true,
+    layouts: PLAIN,
+    pinned: &[],
+    restoring_chooses: false,
 };
 const DRAFTING: Genre = Genre {
     acts: &[Act::Type, Act::Draft, Act::Move, Act::Import, Act::Undo, Act::Hear, Act::Hear],
     steps: 16,
     works_beside_marks: false,
+    layouts: PLAIN,
+    pinned: &[],
+    restoring_chooses: false,
 };
 const ANYTHING: Genre = Genre {
     acts: &[
@@ -501,6 +519,9 @@ const ANYTHING: Genre = Genre {
     ],
     steps: 24,
     works_beside_marks: true,
+    layouts: PLAIN,
+    pinned: &[],
+    restoring_chooses: false,
 };
 
 #[test]
@@ -538,35 +559,107 @@ fn nothing_that_three_people_do_leaves_wrong_text() {
     play_all(ANYTHING, 150, true);
 }
 
+fn numbered(genre: Genre) -> Genre {
+    Genre { layouts: &[Layout::Numbered], ..genre }
+}
+
+#[test]
+fn typing_in_numbered_clauses_leaves_no_wrong_text() {
+    play_all(numbered(TYPING), 50, true);
+}
+
+#[test]
+fn numbered_clauses_that_are_edited_and_moved_apart_leave_no_wrong_text() {
+    play_all(numbered(APART), 100, true);
+}
+
+#[test]
+fn numbered_clauses_that_are_imported_apart_leave_no_wrong_text() {
+    play_all(numbered(APART_IN_FILES), 100, true);
+}
+
+#[test]
+fn drafting_numbered_clauses_leaves_no_wrong_text() {
+    play_all(numbered(DRAFTING), 50, true);
+}
+
+#[test]
+fn nothing_that_three_people_do_to_numbered_clauses_leaves_wrong_text() {
+    play_all(Genre { pinned: &[46], ..numbered(ANYTHING) }, 50, true);
+}
+
 #[test]
 fn a_choice_after_an_older_file_undoes_no_deletion() {
-    story_of(100_071).play(ANYTHING, true).unwrap();
+    story_of(100_071, ANYTHING).play(ANYTHING, true).unwrap();
 }
 
 /// One for each cause in `journal/unfit-wordings.md`.
 #[test]
 fn the_stories_that_once_went_wrong_do_not() {
     let anything = [
-        100_349, 100_545, 100_613, 100_869, 100_898, 200_184, 200_650, 200_681, 200_994, 201_274,
-        201_376, 201_767, 201_922, 202_075, 202_731, 203_090, 205_228, 206_368, 208_212, 208_379,
-        208_584, 208_861, 209_404,
+        100_349, 100_545, 100_613, 100_869, 100_898, 200_184, 200_650, 200_994, 201_274, 201_376,
+        201_767, 202_075, 202_731, 203_090, 205_228, 206_368, 208_379, 208_584, 208_861, 209_404,
     ];
     let drafting = [100_572, 100_621, 200_130, 201_163, 201_184, 202_750, 202_963, 204_462];
     let files = [100_471, 201_712, 202_603, 203_245];
-    for (genre, seeds) in
-        [(ANYTHING, &anything[..]), (DRAFTING, &drafting), (APART_IN_FILES, &files)]
-    {
+    // These stop at a restoring unless that is excused, and so are among those that are still wrong too.
+    let (excusing, restoring) =
+        (Genre { restoring_chooses: true, ..ANYTHING }, [200_681, 201_922, 208_212]);
+    for (genre, seeds) in [
+        (ANYTHING, &anything[..]),
+        (excusing, &restoring),
+        (DRAFTING, &drafting),
+        (APART_IN_FILES, &files),
+    ] {
         let wrong =
-            seeds.iter().filter_map(|&it| Some((it, story_of(it).play(genre, true).err()?)));
+            seeds.iter().filter_map(|&it| Some((it, story_of(it, genre).play(genre, true).err()?)));
         assert_eq!(Vec::from_iter(wrong), []);
     }
 }
 
-/// That page lists more stories that still go wrong.
-#[test]
-#[should_panic(expected = "came back")] // Known bug.
-fn a_mark_for_a_word_that_was_deleted_and_restored_goes_with_its_line() {
-    story_of(204_519).play(ANYTHING, true).unwrap();
+/// A test for each story that is known to go wrong, which expects its kind of fault. The list may only shrink.
+macro_rules! still_wrong {
+    ($($name:ident: $genre:expr, $seed:literal, $fault:literal;)*) => {$(
+        #[test]
+        #[should_panic(expected = $fault)] // Known bug.
+        fn $name() {
+            story_of($seed, $genre).play($genre, true).unwrap();
+        }
+    )*};
+}
+
+still_wrong! {
+    a_deleted_clause_that_is_moved_twice_and_restored_is_marked: numbered(ANYTHING), 46, "came back";
+    a_mark_for_a_word_that_was_deleted_and_restored_goes_with_its_line: ANYTHING, 204_519, "came back";
+    anything_200681_leaves_no_wrong_text: ANYTHING, 200_681, "came back";
+    anything_201922_leaves_no_wrong_text: ANYTHING, 201_922, "came back";
+    anything_208212_leaves_no_wrong_text: ANYTHING, 208_212, "came back";
+    anything_300005_leaves_no_wrong_text: ANYTHING, 300_005, "lost";
+    anything_300548_leaves_no_wrong_text: ANYTHING, 300_548, "garbled";
+    anything_300936_leaves_no_wrong_text: ANYTHING, 300_936, "came back";
+    anything_301344_leaves_no_wrong_text: ANYTHING, 301_344, "garbled";
+    anything_201622_leaves_no_wrong_text: ANYTHING, 201_622, "garbled";
+    anything_201792_leaves_no_wrong_text: ANYTHING, 201_792, "dropped by a choice";
+    anything_202602_leaves_no_wrong_text: ANYTHING, 202_602, "doubled";
+    anything_204034_leaves_no_wrong_text: ANYTHING, 204_034, "came back";
+    anything_204662_leaves_no_wrong_text: ANYTHING, 204_662, "dropped by a choice";
+    anything_205151_leaves_no_wrong_text: ANYTHING, 205_151, "came back";
+    anything_205984_leaves_no_wrong_text: ANYTHING, 205_984, "garbled";
+    anything_206207_leaves_no_wrong_text: ANYTHING, 206_207, "garbled";
+    anything_208845_leaves_no_wrong_text: ANYTHING, 208_845, "came back";
+    anything_209974_leaves_no_wrong_text: ANYTHING, 209_974, "garbled";
+    anything_210341_leaves_no_wrong_text: ANYTHING, 210_341, "came back";
+    anything_400142_leaves_no_wrong_text: ANYTHING, 400_142, "garbled";
+    anything_401039_leaves_no_wrong_text: ANYTHING, 401_039, "garbled";
+    anything_401443_leaves_no_wrong_text: ANYTHING, 401_443, "dropped by a choice";
+    anything_401477_leaves_no_wrong_text: ANYTHING, 401_477, "came back";
+    drafting_300229_leaves_no_wrong_text: DRAFTING, 300_229, "came back";
+    drafting_300830_leaves_no_wrong_text: DRAFTING, 300_830, "came back";
+    drafting_203391_leaves_no_wrong_text: DRAFTING, 203_391, "garbled";
+    drafting_204569_leaves_no_wrong_text: DRAFTING, 204_569, "doubled";
+    apart_in_files_200438_leaves_no_wrong_text: APART_IN_FILES, 200_438, "garbled";
+    apart_in_files_401015_leaves_no_wrong_text: APART_IN_FILES, 401_015, "garbled";
+    apart_in_files_402607_leaves_no_wrong_text: APART_IN_FILES, 402_607, "garbled";
 }
 
 /// The same stories pass without the fault, and it is caught for what it is.

@@ -142,6 +142,20 @@ impl Dossier {
         let beside_gaps =
             BTreeSet::from_iter(seeds.iter().filter(|it| it.is_beside_gap).map(|it| it.cause));
         let remains = BTreeSet::from_iter(moves.iter().flat_map(Collision::remains));
+        // A sentence of another line, in which a move has left stray letters, is no part of that move if only its words are in dispute.
+        let homes = BTreeMap::from_iter(seeds.iter().map(|it| {
+            (it.cause, Vec::from_iter(it.chars[..1].iter().chain(&it.sources).filter_map(owner)))
+        }));
+        let sole_move = |index: usize| {
+            let is_other = |&it: &usize| it != index && !disputes[it].is_of_lines;
+            let (causes, is_elsewhere) =
+                (&causes[index], |it: &Cause| homes[it].iter().map(is_other).min() == Some(true));
+            let is_alone = causes.iter().all(|it| matches!(it, Cause::Move(_)) || is_elsewhere(it));
+            match Vec::from_iter(causes.iter().filter(|it| moves_from(it, index)))[..] {
+                [&Cause::Move(own)] if disputes[index].is_one_move && is_alone => Some(own),
+                _ => None,
+            }
+        };
         let is_due = |&index: &usize| {
             let (dispute, causes, is_move) =
                 (&disputes[index], &causes[index], |it: &Cause| matches!(it, Cause::Move(_)));
@@ -152,19 +166,19 @@ impl Dossier {
                 .and_then(|it| self.char_at(self.root_of(head), it));
             let is_one_sentence =
                 matches!(&dispute.strands[..], [it] if it.zones.len() <= it.first_letter() + 1);
-            match Vec::from_iter(causes.iter().filter(|it| moves_from(it, index)))[..] {
+            match sole_move(index) {
                 _ if dispute.is_agreed
                     || dispute.is_run_in && above.is_some_and(|it| remains.contains(&it)) =>
                 {
                     false
                 }
-                [&Cause::Move(own)] if dispute.is_one_move && causes.iter().all(is_move) => {
+                Some(own) => {
                     let Collision { root, wordings, .. } = &moves[own];
                     dispute.is_of_lines
                         && (wordings.len() > 1
                             || moves[own].remains().iter().any(|&it| self.root_of(it) != *root))
                 }
-                _ => causes.iter().any(|it| {
+                None => causes.iter().any(|it| {
                     dispute.is_of_lines
                         || beside_gaps.contains(it) && (is_move(it) || is_one_sentence)
                 }),
@@ -175,10 +189,12 @@ impl Dossier {
             let (mut all, mut marks) = (BTreeSet::from_iter(waiting.clone()), BTreeSet::new());
             while let Some(index) = waiting.pop() {
                 for cause in causes[index].iter().filter(|&&it| marks.insert(it)) {
+                    let stays_out = |it: usize| {
+                        disputes[it].is_agreed
+                            || matches!(cause, Cause::Sentence(_)) && sole_move(it).is_some()
+                    };
                     waiting.extend(
-                        parts[cause]
-                            .iter()
-                            .filter(|&&it| !disputes[it].is_agreed && all.insert(it)),
+                        parts[cause].iter().filter(|&&it| !stays_out(it) && all.insert(it)),
                     );
                 }
             }
@@ -450,6 +466,8 @@ impl Strands<'_> {
         });
         (one.is_root() || shown.contains(one.head))
             && shown.contains(next.head)
+            && !dossier.is_clause(one.head)
+            && !dossier.is_clause(next.head)
             && !(is_item(&upper) && is_item(&lower))
             && lower
                 .iter()
