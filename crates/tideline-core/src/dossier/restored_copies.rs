@@ -3,6 +3,7 @@
 //! A restoration signs the copies of a passage in reading order, and then one deletion of their originals.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
@@ -106,6 +107,32 @@ impl Dossier {
             all.split_off(all.partition_point(|it| self.at(graph.history([it.0])).counts(it.1)))
         });
         restorations.map(|(cut, _, pairs)| (cut, pairs)).collect()
+    }
+
+    /// The first character of each range of a deletion that was hidden from its author already. A
+    /// restoration deletes the originals of what it writes, though they are excluded or deleted.
+    pub fn hidden_from_deleter(&self, deletion: Op) -> BTreeSet<Char> {
+        let (graph, mut deleters_of) = (&self.graph, self.deleters_of());
+        let then = LazyCell::new(|| self.at(graph.history([deletion])));
+        let is_noted = self.notes_of_cut(deletion).next().is_some();
+        let mut was_hidden = |char: Char| match self.counts_char(char) {
+            true => {
+                is_noted
+                    && deleters_of(char..char + 1).into_iter().any(|it| {
+                        it != deletion
+                            && self.verdicts.counts(graph, it)
+                            && self.had_seen(deletion, it)
+                    })
+            }
+            false => !then.counts(graph.origin(char).0),
+        };
+        graph.piece(deletion).chars().map(|it| it.start).filter(|&it| was_hidden(it)).collect()
+    }
+
+    /// Whether a deletion of [hidden text](Self::hidden_from_deleter) ties that to a copy which its author has written.
+    pub fn is_restoring(&self, deletion: Op) -> bool {
+        self.notes_of_cut(deletion).next().is_some()
+            || self.restored_by(deletion).is_some_and(|it| !it.is_empty())
     }
 
     /// Each excluded character that a deletion took, with its copy; unless that was no restoration.

@@ -205,7 +205,7 @@ impl<'a> Stints<'a> {
                 if is_backspacing {
                     deleted.reverse();
                 }
-                why::deletion(self.dossier, &deleted)
+                why::deletion(self.dossier, op, &mut deleted)
             }
             Effect::Permission { entry, .. } => match view.ledger().motion(entry) {
                 Some(motion) => backing(&view, motion),

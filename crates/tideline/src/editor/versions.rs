@@ -231,7 +231,7 @@ impl Versioning {
                 let changes = way_back::changes([&view, &then], root);
                 let formats = dossier.plan_formatting(root, &changes, &then.spans(root));
                 let rewrite = dossier.plan_rewrite(root, &changes, &formats, Styling::Exact)?;
-                let mut listings = plan_undeleting_pictures(&then, &view, root, lost);
+                let mut listings = plan_listing_pictures(&then, &view, root, lost);
                 if then.lists(op) && !view.lists(op) && view.document_with_id(id).is_some() {
                     listings.extend(plan_recovery(&view, op));
                 }
@@ -248,14 +248,18 @@ impl Versioning {
     }
 }
 
-/// The pictures that a document showed `then`, and that have been taken off the list of exhibits since.
-fn deleted_pictures(then: &View, now: &View, root: Char) -> Vec<Exhibit> {
-    let mut shown = BTreeSet::from_iter(pictures_of(then, root).into_iter().map(|it| it.0));
-    shown.retain(|&id| then.exhibit(id).is_some_and(|it| !it.is_deleted));
-    shown.into_iter().filter_map(|id| now.exhibit(id)).filter(|it| it.is_deleted).collect()
+/// The pictures that a document showed `then`, and that have since been taken off the list of exhibits, or excluded.
+fn unlisted_pictures(then: &View, now: &View, root: Char) -> Vec<Exhibit> {
+    let shown = BTreeSet::from_iter(pictures_of(then, root).into_iter().map(|it| it.0));
+    let listed = shown.into_iter().filter_map(|id| then.exhibit(id)).filter(|it| !it.is_deleted);
+    let unlisted = |old: Exhibit| match now.exhibit(old.id) {
+        Some(new) => new.is_deleted.then_some(new),
+        None => Some(old),
+    };
+    listed.filter_map(unlisted).collect()
 }
 
-/// Those of a version's [`deleted_pictures`] that nobody is known to hold. To list one again would
+/// Those of a version's [`unlisted_pictures`] that nobody is known to hold. To list one again would
 /// show nothing, and fail every backup.
 async fn lost_pictures(
     service: &Service,
@@ -266,7 +270,7 @@ async fn lost_pictures(
     let list = move |timeline: &Timeline| {
         let (then, now) = (timeline.view(timeline.find(&version)?), timeline.dossier.now());
         let root = find_in_any(&[&then, &now], &document)?.root;
-        Ok(Vec::from_iter(deleted_pictures(&then, &now, root).iter().map(|it| it.attachment)))
+        Ok(Vec::from_iter(unlisted_pictures(&then, &now, root).iter().map(|it| it.attachment)))
     };
     let (id, mut lost) =
         (service.find(dossier).await?, service.view_past(dossier, list).await?.value);
@@ -280,9 +284,9 @@ async fn lost_pictures(
     Ok(lost)
 }
 
-fn plan_undeleting_pictures(then: &View, now: &View, root: Char, lost: &[Attachment]) -> Vec<Edit> {
+fn plan_listing_pictures(then: &View, now: &View, root: Char, lost: &[Attachment]) -> Vec<Edit> {
     let held =
-        deleted_pictures(then, now, root).into_iter().filter(|it| !lost.contains(&it.attachment));
+        unlisted_pictures(then, now, root).into_iter().filter(|it| !lost.contains(&it.attachment));
     let mut names = TakenNames::of_exhibits(now);
     held.flat_map(|it| now.plan_exhibit(it.attachment, &names.take(&it.name), false)).collect()
 }

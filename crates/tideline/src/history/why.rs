@@ -131,9 +131,9 @@ pub(crate) fn summary(dossier: &Dossier, op: Op) -> String {
         Effect::Typed { chars, .. } | Effect::Pasted { chars, .. } => {
             insertion(dossier, chars.start, graph.chars(chars))
         }
-        Effect::Erased { chars, .. } => deletion(dossier, &[chars]),
+        Effect::Erased { chars, .. } => deletion(dossier, op, &mut vec![chars]),
         Effect::NewDocument { name, .. } => format!("made the document {}", excerpt(name.chars())),
-        Effect::Edit(Edit::Delete { ranges }) => deletion(dossier, ranges),
+        Effect::Edit(Edit::Delete { ranges }) => deletion(dossier, op, &mut ranges.to_vec()),
         Effect::Edit(Edit::Comment { text, .. } | Edit::Reply { text, .. }) => {
             format!("commented {}", excerpt(text.chars()))
         }
@@ -188,10 +188,20 @@ pub(crate) fn insertion(
     format!("inserted {} in {}", excerpt(text), document_of(dossier, first))
 }
 
-/// The summary of deleting one range of characters or more.
-pub(crate) fn deletion(dossier: &Dossier, ranges: &[Range<Char>]) -> String {
-    let text = ranges.iter().flat_map(|chars| dossier.graph().chars(chars.clone()));
-    format!("deleted {} from {}", excerpt(text), document_of(dossier, ranges[0].start))
+/// The summary of deleting one range of characters or more, by `op` or from it on. Of those it keeps only the
+/// ones that were there to be seen: whoever restores text also deletes its hidden original.
+pub(crate) fn deletion(dossier: &Dossier, op: Op, ranges: &mut Vec<Range<Char>>) -> String {
+    let quote = |ranges: &[Range<Char>]| {
+        excerpt(ranges.iter().flat_map(|chars| dossier.graph().chars(chars.clone())))
+    };
+    let (document, all) = (document_of(dossier, ranges[0].start), quote(ranges));
+    let hidden = dossier.hidden_from_deleter(op);
+    ranges.retain(|it| !hidden.contains(&it.start));
+    match ranges.is_empty() {
+        true if dossier.is_restoring(op) => format!("restored {all} in {document}"),
+        true => format!("noted that the excluded {all} in {document} needs no restoring"),
+        false => format!("deleted {} from {document}", quote(ranges)),
+    }
 }
 
 fn document_of(dossier: &Dossier, char: Char) -> String {
