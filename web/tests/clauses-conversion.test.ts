@@ -7,6 +7,7 @@ import { toMarkdown } from "../src/export/markdown";
 import { omissionsOf } from "../src/export/omissions";
 import type { RichText } from "../src/format/formatting";
 import { fromDocx } from "../src/import/docx";
+import { fromHtml } from "../src/import/html";
 import { contract } from "./support/contract";
 import { lines, paragraphsIn } from "./support/formatted";
 import { definition, level, list, numbered, paragraph, run, wordFile } from "./support/word";
@@ -37,6 +38,29 @@ test("Word's clauses count on, and its references follow them", async () => {
   expect([file.text.split("\n")[0], file.cautions]).toEqual(["See §, §", []]);
   file.spans.find(({ value }) => value === "number 0")!.value = "number 0 7";
   expect(lines(file)[0]).toBe("See 8.1(a), (a)");
+});
+
+test("a letter is not taken for a Roman numeral, nor a Roman numeral for a letter", async () => {
+  for (const [depth, format, pasted, labels] of [
+    [2, "lowerLetter", "alpha-lower", ["(a)", "(b)", "(c)", "(d)"]],
+    [1, "lowerRoman", "roman-lower", ["(i)", "(ii)", "(iii)", "(iv)"]],
+  ] as const) {
+    const numbering = definition(1, level(depth, format, `(%${depth + 1})`)) + list(1);
+    const outer = [level(0, "decimal", "%1."), level(1, "lowerLetter", "(%2)")].slice(0, depth);
+    const leads = outer.map((_, nth) => paragraph(run("Lead"), numbered(nth)));
+    const items = labels.map(() => paragraph(run("Pay"), numbered(depth)));
+    const file = await fromDocx(
+      wordFile([...leads, ...items].join(""), {
+        numbering: numbering.replace("<w:lvl ", `${outer.join("")}$&`),
+      }),
+    );
+    const item = (label: string) =>
+      `<p style='mso-list:l0 level${depth + 1} lfo1'><span style='mso-list:Ignore'>${label}</span>Pay</p>`;
+    const sheet = `<style>@list l0:level${depth + 1}\n{mso-level-number-format:${pasted};}</style>`;
+    const fixed = labels.map((it) => `${it} Pay`);
+    expect(file.text.split("\n").slice(depth)).toEqual(fixed);
+    expect(fromHtml(sheet + labels.map(item).join("")).text.split("\n")).toEqual(fixed);
+  }
 });
 
 test("a reference is reported if it was out of date, or cannot follow its clause", async () => {

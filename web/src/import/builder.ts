@@ -2,7 +2,7 @@
 // sees to it that an item keeps its number and a cell its column, and that no two words are joined.
 
 import type { RichText, Span } from "../format/formatting";
-import { bulletAt, Counter, labelOf, numberLabelled, rankOf } from "../format/numbering";
+import { bulletAt, Counter, itemLabel, labelOf, numberLabelled, rankOf } from "../format/numbering";
 import {
   DEEPEST,
   indented,
@@ -34,6 +34,8 @@ export type Point = [paragraph: number, offset: number];
 export interface Label {
   depth: number;
   text?: string;
+  /** Its count in its list, if the source states that. The text alone cannot tell a third (c) from a hundredth. */
+  number?: number;
   /** Whether it is counted apart from the items around it, as in a text box. */
   isApart?: boolean;
   /** The item, if it was copied from this editor. */
@@ -281,7 +283,7 @@ export class Builder {
     return { ...assemble(this.paragraphs), losses: this.losses };
   }
 
-  private itemFor({ depth: wanted, text, isApart, own }: Label): Style | undefined {
+  private itemFor({ depth: wanted, text, number, isApart, own }: Label): Style | undefined {
     const depth = Math.min(DEEPEST, wanted);
     if (own) return own.kind === "number" ? { ...own, start: Number(own.start) || 1 } : own;
     if (text === undefined) return { kind: "bullet", depth };
@@ -295,8 +297,9 @@ export class Builder {
     const clause = this.counter.clauseFor(dotted);
     const hasOuter = clause.outer?.depth === depth - 1 && this.fixedLevel >= depth;
     if (dotted.start && hasOuter && labelOf(clause) === text) return { ...dotted };
-    const start = numberLabelled(rankOf(clause), text);
-    return start === undefined ? undefined : { kind: "number", depth, start };
+    const start = number ?? numberLabelled(rankOf(clause), text);
+    if (start === undefined || itemLabel(rankOf(clause), start) !== text) return;
+    return { kind: "number", depth, start };
   }
 
   /** Reports that some text has lost its own line of a cell, if a reader could be misled by that. */

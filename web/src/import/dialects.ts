@@ -1,5 +1,7 @@
 // How footnotes and lists are written in the HTML of Word, LibreOffice, the importers and this editor.
 
+import { numberLabelled } from "../format/numbering";
+
 export type Attributes = Record<string, string | undefined>;
 
 /** Word, LibreOffice, converters of Word files, and markdown-it, in that order. */
@@ -30,6 +32,17 @@ export function isBacklink(attributes: Attributes): boolean {
 export function wordDepth(css: string): number | undefined {
   const level = /mso-list:\s*l\d+\s+level([1-9])/.exec(css)?.[1];
   return level ? Number(level) - 1 : undefined;
+}
+
+/** The name by which Word's style sheet knows that level of the item's list. */
+export function wordLevel(css: string): string | undefined {
+  return /mso-list:\s*(l\d+)\s+(level[1-9])/.exec(css)?.slice(1).join(":");
+}
+
+/** The count that a label stands for in some of Word's numerals, if those are letters or Roman. */
+export function wordCount(label: string, numerals?: string): number | undefined {
+  const rank = ["alpha-lower", "roman-lower"].indexOf(numerals ?? "") + 1;
+  return rank ? numberLabelled(rank, label) : undefined;
 }
 
 /** Whether it has one of Word's styles for a further paragraph of an item, and no label of its own. */

@@ -125,7 +125,7 @@ function labelOf(list: List, depth: number, mark: Look, builder: Builder): Label
   if (shown.includes(UNKNOWN_SYMBOL)) builder.omit("a symbol");
   if (shown && (look.flag("w:strike") ?? look.flag("w:dstrike") ?? mark.values.strike))
     builder.omit("the striking out of an item's number");
-  return shown ? { depth, text: shown } : undefined;
+  return shown ? { depth, text: shown, number: list.counts[depth] } : undefined;
 }
 
 function count({ levels, counts, restarts }: List, depth: number) {

@@ -61,7 +61,7 @@ export class List {
     // Word on the web draws each label from a pattern, in which `%2` is the count at the second level.
     const parts = attributes["data-leveltext"]?.split(/%\d/) ?? [];
     if (parts.length > 2) builder.omit("the outer numbers of a clause, as the 4 of 4.2");
-    if (parts.length === 2 && numeral) return { depth, text: parts.join(numeral) };
+    if (parts.length === 2 && numeral) return { depth, text: parts.join(numeral), number };
     return { depth, text: !numeral || own === `(${numeral})` ? own : `${numeral}.` };
   }
 }

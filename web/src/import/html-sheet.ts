@@ -36,12 +36,16 @@ export class Sheet {
   hasUnreadRule = false;
   /** By selector, the declaration that prevails for each property. */
   private readonly rules = new Map<string, Declaration[]>();
+  /** The numerals of each level of Word's lists, such as `l0:level3`, which is in digits unless it says. */
+  readonly wordNumerals = new Map<string, string>();
   private count = 0;
 
   /** A sheet is late if it comes after words that it may apply to. `media` is the condition on all of it. */
   add(source: string, isLate: boolean, media: string) {
     if (!/^\s*(all|screen)?\s*$/i.test(media)) source = `@media ${media}{${source}}`;
     const css = source.toLowerCase().replace(/\/\*.*?(\*\/|$)|<!--|-->/gs, "");
+    for (const [, level, rule] of css.matchAll(/@list (l\d+:level\d)\s*\{([^{}]*)/g))
+      this.wordNumerals.set(level, /mso-level-number-format:\s*([\w-]+)/.exec(rule)?.[1] ?? "");
     let [depth, selectors] = [0, ""];
     for (const [, text, brace] of css.matchAll(/([^{}]*)([{}]|$)/g)) {
       // A statement such as `@import` may come before the selectors.

@@ -34,7 +34,9 @@ import {
   noteDefined,
   noteReferred,
   wordBullet,
+  wordCount,
   wordDepth,
+  wordLevel,
   wordField,
 } from "./dialects";
 import { describeFixing, lostLink } from "./docx-fields";
@@ -128,6 +130,7 @@ class Reader {
   private readonly ownNotes = new Set<string>();
   private readonly sheet = new Sheet();
   private wordDepth = 0;
+  private wordLevel = "";
   private isInRow = false;
   private isFromExcel = false;
   private hasWords = false;
@@ -170,6 +173,7 @@ class Reader {
     context.partsChildren = /flex|grid/.test(declared("display", css) ?? "");
     if (outer.partsChildren) this.builder.writeCollapsed(" ", {});
     this.wordDepth = wordDepth(css) ?? this.wordDepth;
+    this.wordLevel = wordLevel(css) ?? this.wordLevel;
     this.open(tag, attributes, css, context);
     if (isLaidOutAsTable(tag, written.role, css))
       this.builder.omit("the columns in which a style laid out the next words");
@@ -362,7 +366,9 @@ class Reader {
     context.close = () => {
       const text = label.text.replace(/\s+/g, " ").trim();
       const [{ builder, wordDepth: depth }, sign] = [this, wordBullet(text)];
-      if (text) builder.beginItem(sign ? bulletLabel(depth, sign, builder) : { depth, text });
+      const number = wordCount(text, this.sheet.wordNumerals.get(this.wordLevel));
+      if (text)
+        builder.beginItem(sign ? bulletLabel(depth, sign, builder) : { depth, text, number });
     };
   }
 
