@@ -737,3 +737,9 @@ No seed, limit, fault or rate of typing has changed.
 |---|---|
 | In `backups.rs`, `damage.rs` and `full_disk.rs`, those that lose `matched`, `recovered-documents` or `hub-port` | They lose the record's new second copy too. |
 | `wrong/one_wrong_bit_lets_a_short_backup_pass` | It also flips a bit in each copy of `open-account`, to which that mailbox has moved. |
+
+## A lapsed removal stays loaded
+
+`set_aside::a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again` began by requiring that 8 MiB of junk be set aside, with the lapsed removal of a member that followed it. That is the state in which [no admin was told](bugs/removal_lapses_in_silence_beside_set_aside_work.md), and the fix failed it there.
+
+It is now two tests, and both check the preview as before. One has 24 MiB, which is beyond the allowance, and still requires it to be set aside. The other has the old 8 MiB, and requires the alert. Nobody but their author has checked them yet.

@@ -421,6 +421,27 @@ fn a_full_disk_and_a_power_cut_while_junk_comes_back_lose_nothing() -> Result<()
 
 #[test]
 fn a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again() -> Result<()> {
+    preview_the_return_of_a_lapsed_removal(3, |ann| {
+        assert!(count(ann, "set_aside")? > 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_lapsed_removal_is_told_though_it_follows_much_excluded_work() -> Result<()> {
+    preview_the_return_of_a_lapsed_removal(1, |ann| {
+        let status = ann.json("status d")?;
+        let mut alerts = status["alerts"].as_array().into_iter().flatten();
+        assert!(alerts.any(|it| it["concern"] == "lapsed" && it["person"]["name"] == "Dee"));
+        Ok(())
+    })
+}
+
+/// Vic's removal of Dee follows so many `loads` of junk, of which his allowance takes fewer than three.
+fn preview_the_return_of_a_lapsed_removal(
+    loads: usize,
+    check_while_lapsed: fn(&Laptop) -> Result<()>,
+) -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;
     let ben = colleague(&sandbox, &ann, "Ben", "admin")?;
@@ -428,13 +449,15 @@ fn a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again() -
     let dee = colleague(&sandbox, &ann, "Dee", "editor")?;
     let chapter = dee.field("edit d notes --at 0 --insert Chapter", "op")?;
     [&ann, &ben, &vic].into_iter().try_for_each(|admin| admin.receive("d", &dee))?;
-    litter(&sandbox, &vic, &vic, Junk::Pastes)?;
+    for _ in 0..loads {
+        litter(&sandbox, &vic, &vic, Junk::Pastes)?;
+    }
     crate::link_backlog(&sandbox, &vic)?;
     vic.run(&format!("revoke d Dee --since {chapter} --yes"))?;
     let removal = ben.field("revoke d Vic", "op")?;
     ann.receive("d", &ben)?;
     ann.receive("d", &vic)?;
-    assert!(count(&ann, "set_aside")? > 0);
+    check_while_lapsed(&ann)?;
 
     let shown = ann.run(&format!("revoke d Ben --since {removal} --yes"))?;
     for consequence in ["Dee will be removed", "will be excluded: “Chapter", "will count again"] {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
-    Dossier, Key, Log,
+    Dossier, Key, Log, Op,
     graph::{BranchId, Cut},
-    rule::{Removal, Standing},
+    rule::{Entry, Removal, Standing},
 };
 
 use super::Manifest;
@@ -26,6 +26,22 @@ impl Burden {
         // Each of two logs has its allowance of branches, and so has each of the puppets' two.
         self.branches.len() <= 4 * limits::ALLOWANCE_BRANCHES
             && self.edit_bytes <= limits::ALLOWANCE_BYTES
+    }
+
+    /// Its revocations of people who are members. Admins must be told that those have lapsed, and be able to
+    /// adopt them, so they stay loaded unless they are part of a flood.
+    pub fn lapsed_removals(&self, dossier: &Dossier) -> Vec<Op> {
+        if !self.is_within_allowance() || self.permissions > limits::LOADED_EXCLUDED_PERMISSIONS {
+            return Vec::new();
+        }
+        let (graph, ledger) = (dossier.graph(), dossier.graph().ledger());
+        let authors = BTreeSet::from_iter(self.branches.iter().map(|&it| graph.branch(it).author));
+        let is_of_member = |&&it: &&Entry| {
+            ledger.is_revocation(it)
+                && ledger.get(it).who().is_some_and(|who| dossier.roster().role(who).is_some())
+        };
+        let signed = authors.into_iter().flat_map(|who| ledger.authored_by(who));
+        signed.filter(is_of_member).map(|&it| graph.op_of(it)).collect()
     }
 
     fn is_modest(&self) -> bool {

@@ -72,20 +72,21 @@ impl Division {
         Ok(Divided { blocks, snapshot: rest.snapshot(), packs, manifest, end })
     }
 
-    /// All but the heavy burdens, with its whole past, and on as far as the signatures that prove it.
+    /// All but the heavy burdens, though with the removals that have lapsed among those, with its whole past, and on as far as the signatures that prove it.
     fn what_stays(&self) -> Cut {
         if self.keeps_all {
             return self.copy.graph().whole();
         }
         let (graph, essentials) = (self.copy.graph(), self.copy.now().essentials());
         let heavy = heavy_burdens(&self.copy, &essentials, self.me, &self.earlier);
+        let lapsed = Vec::from_iter(heavy.values().flat_map(|it| it.lapsed_removals(&self.copy)));
         let heavy = BTreeSet::from_iter(heavy.values().flat_map(|burden| &burden.branches));
         // The user's own work always stays, or their next operation would fork their log.
         let others =
             graph.branches().filter(|(id, it)| !heavy.contains(id) || it.author == self.me);
         let tips = essentials.tips(graph).into_iter().chain(others.map(|(_, it)| it.tip()));
         let mut kept = Cut::default();
-        graph.add_provable_history(&mut kept, tips);
+        graph.add_provable_history(&mut kept, tips.chain(lapsed));
         kept
     }
 
