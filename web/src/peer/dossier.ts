@@ -298,7 +298,7 @@ export class Dossier {
     // Word of a grant or removal changes the list of people, though nothing has been applied.
     if (before && this.status.value.held !== before.held) this.refreshCatalogue();
     // A choice to write in a dossier that has moved is no answer to a removal.
-    const isNews = this.isRemovalExpected.value && before?.standing !== "announced";
+    const isNews = this.isRemovalExpected.value && !isRemovalExpected(before);
     if (isNews || !this.isWritingInVain.value) this.writesAnyway.value = false;
   };
 

@@ -227,7 +227,9 @@ function truth({ dossier, editor }: AtDesk): [state: string, words: string] {
   if (!dossier.status.value.complete)
     return ["waiting", "Still arriving. You can write once it is all here."];
   if (dossier.isWritingPaused.value) {
-    const cause = dossier.isRemovalExpected.value ? "you seem to be removed" : "the work has moved";
+    const isRemoval = dossier.status.value.standing === "announced";
+    const change = isRemoval ? "you seem to be removed" : "your role is changing";
+    const cause = dossier.isRemovalExpected.value ? change : "the work has moved";
     return ["waiting", `Paused, because ${cause}`];
   }
   if (dossier.isRemovalExpected.value)

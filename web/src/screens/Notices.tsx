@@ -97,12 +97,19 @@ function Card({ dossier, notice }: Within & { notice: Notice }) {
 
 /** Above every page, while the peer knows of a removal of the user that it cannot apply yet. */
 export function RemovalExpected({ dossier }: Within) {
+  const isRemoval = dossier.status.value?.standing === "announced";
   return (
-    <section class="banner" aria-label="You are being removed">
+    <section
+      class="banner"
+      aria-label={isRemoval ? "You are being removed" : "Your role is changing"}
+    >
       <p role="alert">
-        <strong>It looks as if you have been removed from this dossier.</strong> A colleague’s
-        computer has shown yours a signed removal, but not the history that would settle it.
-        Anything that you write now will probably be excluded.
+        <strong>
+          It looks as if {isRemoval ? "you have been removed from" : "your role has changed in"}{" "}
+          this dossier.
+        </strong>{" "}
+        A colleague’s computer has shown yours a signed {isRemoval ? "removal" : "change"}, but not
+        the history that would settle it. Anything that you write now will probably be excluded.
       </p>
       <div class="buttons start">
         <ExportWork dossier={dossier} />

@@ -10,7 +10,7 @@ use tideline_api::{
 
 /// What "final" leaves open, where a removal has only a junior's authority.
 pub const MAY_LAPSE: &str = "They cannot undo that. But until the trustees confirm it, it lapses if \
-    a more senior admin removes its author before hearing of it.";
+    a more senior admin removes its author before hearing of it, or if the trustees do.";
 
 /// What is true now, what saying yes will do, whose step is next, and what follows from that step.
 pub fn describe(consequences: &Consequences) -> Vec<String> {

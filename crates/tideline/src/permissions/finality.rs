@@ -1,5 +1,7 @@
 //! Saying why a removal is not final, and whose step is missing.
 
+use std::cell::OnceCell;
+
 use tideline_core::{
     Ballot, Dispute, Key, Obstacle, Op, Permissions, Proposal, Role, View,
     rule::{Authority, Entry, Rank, Roster, Seat},
@@ -264,7 +266,7 @@ pub(crate) fn people(view: &View, me: Key, keys: &[Key], conjunction: &str) -> S
 }
 
 /// Says of each person whether their removal, though final, would fall if a senior removed its author
-/// without keeping it. One that the trustees have carried would not.
+/// without keeping it, or if the trustees carried a motion that some have voted for already.
 pub(crate) fn may_lapse<'a>(view: &'a View) -> impl Fn(Key) -> bool + 'a {
     let Permissions { ledger, roster, .. } = view.permissions();
     let seats = roster.people().flat_map(|(who, _)| ledger.seats_of(who));
@@ -273,12 +275,30 @@ pub(crate) fn may_lapse<'a>(view: &'a View) -> impl Fn(Key) -> bool + 'a {
         Authority::Seat { rank, .. } => Some(rank),
         _ => None,
     };
+    let after_votes = OnceCell::new();
     move |who| {
         let has_only_juniors_against_it = |seat| {
             let best = roster.behind_closure(ledger, seat).into_iter().map(rank).min().flatten();
             first.is_some() && best > first
         };
+        let is_restored = |it: &Roster| it.role(who).is_some();
+        // Which of two concurrent seats came last differs between laptops, so each is tried.
+        let grants = ledger.seats_of(who).iter().rev().take(MOST_EXAMINED).map(|it| it.grant);
+        let latest =
+            || ledger.heads(grants.clone()).into_iter().filter_map(|it| ledger.seat(who, it));
         removal(view, who) == Some(Removal::Final)
-            && ledger.seats_of(who).last().is_some_and(has_only_juniors_against_it)
+            && (latest().any(has_only_juniors_against_it)
+                || after_votes.get_or_init(|| rosters_after_votes(view)).iter().any(is_restored))
     }
+}
+
+/// What the rule would say if a motion that has some votes got the rest, for each of the latest such motions.
+fn rosters_after_votes(view: &View) -> Vec<Roster> {
+    let Permissions { ledger, roster, .. } = view.permissions();
+    let proposals = view.proposals().into_iter().filter_map(|it| view.graph().entry_of(it.op));
+    let is_pending = |&it: &Entry| ledger.is_revocation(it) && !roster.is_carried(it);
+    let mut revocations = Vec::from_iter(ledger.endorsed().filter(is_pending));
+    revocations.sort_by_key(|&it| ledger.id(it));
+    let motions = proposals.chain(revocations).filter(|&it| roster.voters(it).next().is_some());
+    motions.take(MOST_EXAMINED).map(|it| Roster::decide_with_quorum_for(ledger, &[it])).collect()
 }

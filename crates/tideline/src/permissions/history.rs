@@ -1,9 +1,6 @@
 //! The permission operations as a small graph, with the changes of people's names among them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{
@@ -12,7 +9,10 @@ use tideline_core::{
 };
 use utoipa::{IntoParams, ToSchema};
 
-use super::charters::{deciders, motion_in_words};
+use super::{
+    charters::{deciders, motion_in_words},
+    order,
+};
 use crate::{
     Ground, Person, Problem, Role, Service, Viewed, editor::claimed_times::ClaimedTimes, excerpt,
     history::why,
@@ -22,6 +22,8 @@ use crate::{
 const LISTED: usize = 1000;
 /// How many revocations of one person, and endorsements of one, are examined to explain one deed.
 const EXAMINED: usize = 8;
+/// How many of one person's seats are examined for the role that a revocation's author knew them to have.
+const SEATS_EXAMINED: usize = 32;
 
 /// How far back a list of permission operations goes.
 #[derive(Deserialize, IntoParams)]
@@ -167,17 +169,20 @@ pub async fn permissions(
     let limit = limit.unwrap_or(LISTED);
     let list = move |dossier: &Dossier| {
         let (view, times) = (dossier.now(), ClaimedTimes::in_graph(dossier.graph()));
-        let entries = view.ledger().entries().skip(view.ledger().len().saturating_sub(limit));
+        let entries = order::entries(&view, &times);
+        let names = order::names(&view, &entries);
+        let has_more = entries.len().max(names.len()) > limit;
         let mut proposed = BTreeSet::from_iter(view.proposals().into_iter().map(|it| it.op));
         proposed.extend(view.disputes().into_iter().flat_map(|it| it.motions));
-        let acts =
-            entries.map(|it| (view.graph().op_of(it), describe(&view, &times, it, &proposed)));
-        let names = view.name_changes().rev().take(limit);
-        let names = names.map(|change| (change.op, describe_name(&view, &times, change)));
-        let mut deeds = Vec::from_iter(BTreeMap::from_iter(acts.chain(names)).into_values());
+        let acts = entries.into_iter().enumerate().rev().take(limit);
+        let acts = acts.map(|(place, it)| ((place, 0), describe(&view, &times, it, &proposed)));
+        let names = names.into_iter().rev().take(limit).rev();
+        let names = names.map(|(place, change)| (place, describe_name(&view, &times, change)));
+        let mut deeds = Vec::from_iter(acts.chain(names));
+        deeds.sort_by_key(|&(place, _)| place);
+        let mut deeds = Vec::from_iter(deeds.into_iter().map(|(_, deed)| deed));
         if let Some(first) = deeds.first_mut() {
-            first.follows_unlisted =
-                view.ledger().len() > limit || view.name_changes().nth(limit).is_some();
+            first.follows_unlisted = has_more;
         }
         Ok(deeds)
     };
@@ -230,7 +235,11 @@ fn demotion(view: &View, times: &ClaimedTimes, entry: Entry) -> Option<[core::Ro
     let seats = ledger.seats_of(who);
     let given =
         seats.get(seats.partition_point(|it| it.grant < next)).filter(|it| it.grant == next)?;
-    let former = seats[..seats.partition_point(|it| it.grant < entry)].last()?;
+    let earlier = seats[..seats.partition_point(|it| it.grant < entry)].iter().rev();
+    let known = earlier.take(SEATS_EXAMINED).filter(|it| ledger.in_past(it.grant, entry));
+    let latest = ledger.heads(known.map(|it| it.grant));
+    let former =
+        latest.into_iter().filter_map(|it| ledger.seat(who, it)).max_by_key(|it| it.role)?;
     let is_one_act = times.of(graph.op_of(entry)) == times.of(graph.op_of(next));
     (is_one_act && former.role > given.role).then_some([former.role, given.role])
 }

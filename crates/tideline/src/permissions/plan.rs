@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_core::{
     Act, ActError, Author, Deed, Dossier, Key, Moment, Op, Preview, Proposal, Refusal, Rehearsal,
-    Role, Setting, Signer, View, Voter, graph::Cut, rule::Entry,
+    Role, Setting, Signer, View, Voter,
+    graph::Cut,
+    rule::{Entry, Removal, Standing},
 };
 
 use super::{
@@ -250,7 +252,27 @@ impl<'a> Plan<'a> {
         let is_trustee = self.before.roster().trustees().contains(&self.me());
         let awaits_votes =
             self.charter().is_some() || (is_trustee && self.motions().next().is_some());
-        Ok((batch.preview(), awaits_votes.then(|| batch.preview_with_quorum())))
+        let may_get_them = awaits_votes && self.can_have_quorum();
+        Ok((batch.preview(), may_get_them.then(|| batch.preview_with_quorum())))
+    }
+
+    /// Whether enough trustees would be left to adopt its charter. Nobody counts on the vote of a key that
+    /// the plan itself puts out, or that is out for good.
+    fn can_have_quorum(&self) -> bool {
+        let (view, ledger) = (self.after.now(), self.after.graph().ledger());
+        let Some((charter, follows)) =
+            self.charter().and_then(|it| Some((it, ledger.follows(it)?)))
+        else {
+            return true;
+        };
+        let may_vote = |&&who: &&Key| match view.roster().standing(who) {
+            _ if view.roster().voters(charter).any(|it| it == who) => true,
+            Some(Standing::Member(_)) => true,
+            Some(Standing::Removed(Removal::Contestable)) => self.removed != Some(who),
+            _ => false,
+        };
+        ledger.trustees_of(follows).iter().filter(may_vote).count()
+            >= ledger.quorum_of(follows) as usize
     }
 
     /// Its permission operations, in the ledger of [`Plan::after`].

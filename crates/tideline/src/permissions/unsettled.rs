@@ -8,6 +8,7 @@ use super::{
     alerts::{Alert, Alerts, Concern, LISTED},
     finality,
     intention::{Grant, Intention, Revoke},
+    writing_anyway::seat_closed_by_word,
 };
 use crate::{Person, Removal, Standing};
 
@@ -35,7 +36,8 @@ impl Alerts<'_> {
         }
         let served = served.into_iter().map(|who| self.served_on_notice(who));
         let suspended = suspended.into_iter().map(|who| self.suspended(who));
-        served.chain(suspended).chain(self.lost_charter()).collect()
+        let own = seat_closed_by_word(permissions, self.me).map(|_| self.change_expected());
+        own.into_iter().chain(served).chain(suspended).chain(self.lost_charter()).collect()
     }
 
     /// Where the user is told that they stand. Even a removal that they could contest is only
@@ -53,6 +55,14 @@ impl Alerts<'_> {
         let hint = "What you write now may be excluded. Sync with another member to learn more.";
         let remedy = self.contest();
         Alert { remedy, ..self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint) }
+    }
+
+    fn change_expected(&self) -> Alert {
+        let message =
+            "A change of your role has been seen, and is held until its ancestors arrive.";
+        let hint =
+            "What you write until then may be excluded. Sync with another member to get the rest.";
+        self.alert(Concern::RemovalExpected, self.me, |_| message.into(), hint)
     }
 
     fn suspended(&self, who: Key) -> Alert {

@@ -1,11 +1,11 @@
-//! Someone of whose own removal only word has come writes nothing more, until they choose to.
+//! Someone of whose own removal, or change of role, only word has come writes nothing more, until they choose to.
 //!
 //! That word may be all that ever comes, since the removal may follow text that they must not read. What
 //! they wrote would then count here and nowhere else. But a removed senior can plant such word on an
 //! honest admin, so they must be able to go on.
 
 use serde::{Deserialize, Serialize};
-use tideline_core::Permissions;
+use tideline_core::{Key, Permissions, Role, rule::Seat};
 use tideline_store::record;
 use utoipa::ToSchema;
 
@@ -39,8 +39,15 @@ impl Desk<'_> {
         if chosen.as_chunks().0.iter().any(|id| ids.contains(id)) {
             return Ok(());
         }
-        let cause =
-            "a removal of you has been announced, so what you write would probably never count";
+        let cause = match self.dossier().permissions().roster.role(self.me()) {
+            None => {
+                "a removal of you has been announced, so what you write would probably never count"
+            }
+            Some(_) => {
+                "a change of your role has been announced, and what you write before the rest of it \
+                        arrives would probably never count"
+            }
+        };
         let hint = format!(
             "sync with another member to learn more; if you believe that it will not stand, run \
              `tideline write-anyway {:.12}`",
@@ -49,18 +56,29 @@ impl Desk<'_> {
         Err(Kind::Forbidden.because(cause, hint))
     }
 
-    /// If the user is out only by the notices that are held, the ids of the revocations that would close
-    /// their latest open seat, or failing those, of its grant.
+    /// If word alone has [closed the user's seat](seat_closed_by_word), the ids of the revocations that
+    /// would close it, or failing those, of its grant.
     fn announced_removal(&self) -> Option<Vec<[u8; 32]>> {
-        let Permissions { graph, ledger, roster, applied_roster, .. } =
-            self.dossier().permissions();
-        if roster.role(self.me()).is_some() {
-            return None;
-        }
-        let mut seats = graph.ledger().seats_of(self.me()).iter();
-        let seat = seats.rfind(|it| applied_roster.is_open(graph.ledger(), it))?;
+        let permissions @ Permissions { ledger, roster, .. } = self.dossier().permissions();
+        let seat = seat_closed_by_word(permissions, self.me())?;
         let closers = roster.behind_closure(ledger, seat);
         let causes = if closers.is_empty() { vec![seat.grant] } else { closers };
         Some(causes.into_iter().map(|entry| ledger.id(entry).0).collect())
     }
+}
+
+/// The latest seat on which `who` acts here, if the notices that are held would close all such. A seat that
+/// they also bring, as in a demotion or a return, is no help, since nothing can be signed on a notice.
+pub(super) fn seat_closed_by_word<'a>(permissions: Permissions<'a>, who: Key) -> Option<&'a Seat> {
+    let Permissions { graph, ledger, roster, applied_roster, notices } = permissions;
+    let role = applied_roster.role(who).filter(|_| !notices.is_empty())?;
+    // A reader has no work to lose.
+    if role == Role::Reader && roster.role(who).is_some() {
+        return None;
+    }
+    let is_in_use = |it: &&Seat| {
+        it.role >= role.min(Role::Editor) && applied_roster.is_open(graph.ledger(), it)
+    };
+    let mut seats = graph.ledger().seats_of(who).iter().filter(is_in_use);
+    seats.clone().all(|it| !roster.is_open(ledger, it)).then(|| seats.next_back())?
 }
