@@ -743,3 +743,7 @@ No seed, limit, fault or rate of typing has changed.
 `set_aside::a_preview_shows_what_work_that_is_set_aside_would_do_once_it_counts_again` began by requiring that 8 MiB of junk be set aside, with the lapsed removal of a member that followed it. That is the state in which [no admin was told](bugs/removal_lapses_in_silence_beside_set_aside_work.md), and the fix failed it there.
 
 It is now two tests, and both check the preview as before. One has 24 MiB, which is beyond the allowance, and still requires it to be set aside. The other has the old 8 MiB, and requires the alert. Nobody but their author has checked them yet.
+## A returned Word file
+
+Two tests in `review-conversion.test.ts` follow what `placeOn` now returns. It no longer counts untracked changes, so the random test checks that none became a comment instead; its check of the authors' names still fails on any untracked one.
+The other test reads a change that could not be placed from `unsuggested` as well as `annotations`, and expects the same words.

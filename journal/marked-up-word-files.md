@@ -33,6 +33,20 @@ Forty random documents with random changes were put through two other programs:
 
 Word itself was not at hand.
 
+## Held against what went out
+
+An independent test found nine faults in a returned file, four of them silent losses. Most had one cause: the file was compared with the version's bare text, and whatever else had gone out in it was inferred or ignored.
+An export now records each suggestion and thread that it holds, with its place. Where those suggestions and the file's changes touch, the words that each would leave are compared, so it does not matter how Word came to them.
+
+| Where the file departs from our suggestion | Result |
+|---|---|
+| Bring in its pieces beside ours | As it was: 975 and 500 made 975500 |
+| Reject ours, and suggest theirs | *Accept all* would match Word, but the other side's file would withdraw a colleague's proposal |
+| Suggest theirs beside ours, always | Two insertions at one place can both be accepted, and double |
+| **A comment with both wordings, and a suggestion only if accepting either outdates the other** | Chosen. Their alteration of words that we only add must be retyped. |
+
+The same rule keeps a revised second return from doubling the first. And a change that matches a suggestion which stayed here, and was rejected, is no longer dropped.
+
 ## Comments and footnotes in LibreOffice 7.4
 
 Twenty files, each with four footnotes, were converted by LibreOffice.

@@ -1,4 +1,4 @@
-# A returned file's comments are taken for an old one (open)
+# A returned file's comments are taken for an old one
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Markup::plan` in `editor/markup.rs` knows a thread by its words and its place. `is_here` is true of any place if either end of the old thread is not in the exported draft. Authors and times are not compared.
 
-**Open.**
+**Fix.** A comment is known only if the export recorded that it went out on those words, or an import has brought it there since, under the same name. Each stands for one of the file's at most. The same goes for replies.
 
-**Test.** The story `lost/returned_comments_are_taken_for_an_old_one` is expected to fail.
+**Cost.** None.
+
+**Test.** The story `lost/returned_comments_are_taken_for_an_old_one`.

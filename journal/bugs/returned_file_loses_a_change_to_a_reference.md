@@ -1,4 +1,4 @@
-# A returned file loses a change to a reference (open)
+# A returned file loses a change to a reference
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Both readings of the file turn the field into the same sign, whatever it shows. `staleReferences` in `docx-references.ts` checks only the first reading's numbers, which are the old ones.
 
-**Open.**
+**Fix.** What each reference shows is compared, before and after. One that has changed, and not to its clause's new number, gets a comment that quotes it, and is named in the notice.
 
-**Test.** The story `lost/returned_file_loses_a_change_to_a_reference` is expected to fail.
+**Cost.** The change is made by hand.
+
+**Test.** The story `lost/returned_file_loses_a_change_to_a_reference`, and `returned-conversion.test.ts`.

@@ -1,4 +1,4 @@
-# A returned page number lands in the sentence (open)
+# A returned page number lands in the sentence
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The citation is in the file and not in the document. `placeOn` in `import/markup.ts` takes the change back through that difference, and ignores that its place is not exact.
 
-**Open.**
+**Fix.** The places of citations are worked out, where they were found by comparing words. A change that begins or ends in words which only the file has becomes a comment, and is named in the notice.
 
-**Test.** The story `wrong/returned_page_number_lands_in_the_sentence` is expected to fail.
+**Cost.** The page is corrected by hand.
+
+**Test.** The story `wrong/returned_page_number_lands_in_the_sentence`, and `returned-conversion.test.ts`.

@@ -1,4 +1,4 @@
-# A reworded comment comes back from Word (open)
+# A reworded comment comes back from Word
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Markup::plan` in `editor/markup.rs` compares a file's remarks with their present wordings, and not with those of the version that was exported. Replies to the old wording would go to the new thread.
 
-**Open.**
+**Fix.** A remark is known by the wording that it had at the export too.
 
-**Test.** The story `wrong/reworded_comment_comes_back_from_word` is expected to fail.
+**Cost.** None.
+
+**Test.** The story `wrong/reworded_comment_comes_back_from_word`, and `word-return.test.ts`.

@@ -1,4 +1,4 @@
-# Search credits a Word file's comment to its importer (open)
+# Search credits a Word file's comment to its importer
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `make` in `search/texts.rs` notes a remark's signer, and not its claimed author.
 
-**Open.**
+**Fix.** Search gives the name that the file claims, in quotation marks, and who brought it in.
 
-**Test.** The story `wrong/search_credits_a_word_files_comment_to_its_importer` is expected to fail.
+**Cost.** None.
+
+**Test.** The story `wrong/search_credits_a_word_files_comment_to_its_importer`.

@@ -1,4 +1,4 @@
-# A suggestion that is accepted in Word comes back twice (open)
+# A suggestion that is accepted in Word comes back twice
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Untracked differences are found word by word, so one suggestion comes back as several. `Sheet::gists` in `editor/markup.rs` joins changes only if at most a newline parts them.
 
-**Open.**
+**Fix.** The words that our suggestions would leave are compared with those that the file would leave, however the changes are cut up. Only new suggestions are counted as made with tracking off.
 
-**Test.** The story `wrong/suggestion_accepted_in_word_comes_back_twice` is expected to fail.
+**Cost.** None.
+
+**Test.** The story `wrong/suggestion_accepted_in_word_comes_back_twice`, and `word-return.test.ts`.

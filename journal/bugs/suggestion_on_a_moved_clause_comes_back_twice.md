@@ -1,4 +1,4 @@
-# A suggestion on a moved clause comes back twice (open)
+# A suggestion on a moved clause comes back twice
 
 **Found by** an independent tester of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Sheet::known_changes` in `editor/markup.rs` follows a move only for suggestions that still wait. One that has been answered is sought at the characters on which it was made, which the exported draft no longer shows.
 
-**Open.**
+**Fix.** The export records where it put each suggestion, so no move has to be followed.
 
-**Test.** The story `wrong/suggestion_on_a_moved_clause_comes_back_twice` is expected to fail.
+**Cost.** None.
+
+**Test.** The story `wrong/suggestion_on_a_moved_clause_comes_back_twice`.

@@ -95,10 +95,10 @@ test("any changes come back from Word as they went, and leave the text as it was
     expect([left, spelt(file)], `seed ${seed}`).toEqual([[], spelt(old)]);
     // A list in Word counts on past a new paragraph, and one here begins again.
     expect(uncounted(spelt(file.accepted)), `seed ${seed}`).toEqual(uncounted(wanted));
-    const { tracked, untracked } = await placeOn(old, file, true);
-    expect([uncounted(spelt(accepting(old, tracked))), untracked], `seed ${seed}`).toEqual([
+    const { tracked, unsuggested } = await placeOn(old, file, true);
+    expect([uncounted(spelt(accepting(old, tracked))), unsuggested], `seed ${seed}`).toEqual([
       uncounted(wanted),
-      0,
+      [],
     ]);
     expect(new Set(tracked.map(({ by }) => by.name))).toEqual(
       new Set(changes.map(({ by }) => by.name)),
@@ -113,13 +113,15 @@ test("what was changed with tracking off is found, if the file's own version is 
       paragraph(run("It is due in ") + deleted("June") + added(run("July")) + run(".", "<w:b/>")),
   );
   const brief = async (isItsSource: boolean) => {
-    const { tracked, annotations } = await placeOn(base, file, isItsSource);
+    const { tracked, annotations, unsuggested } = await placeOn(base, file, isItsSource);
     const changes = tracked.map(
       (it) => `${it.by.name}: ${base.text.slice(it.from, it.to)}>${it.insert}`,
     );
     return [
       ...changes,
-      ...annotations.map((it) => `${base.text.slice(it.from, it.to)}: ${it.remarks[0].text}`),
+      ...[...annotations, ...unsuggested].map(
+        (it) => `${base.text.slice(it.from, it.to)}: ${it.remarks[0].text}`,
+      ),
     ];
   };
   const silent = "Someone, with tracking off";

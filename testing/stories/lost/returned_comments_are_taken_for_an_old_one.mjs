@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The other side's comments are left out if an earlier one, on words that have since been replaced, says the same.
 // Right result: each comment comes in, on its own words.
-// Fails with: comments did not come in
-// Known issue: A comment that the other side repeats
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

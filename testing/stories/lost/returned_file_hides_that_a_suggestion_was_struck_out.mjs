@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The other side deletes, with tracking on, all the words of a suggestion. The import says that nothing came in.
 // Right result: their deletion shows, as a suggestion, a comment or a notice.
-// Fails with: their deletion is nowhere
-// Known issue: A suggestion that the other side strikes out
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, deleted, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The other side types another number into a reference, with tracking on. The import says that nothing came in.
 // Right result: their change shows, as a suggestion, a comment or a notice.
-// Fails with: their change is nowhere
-// Known issue: A reference that the other side retypes
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { added, CLAUSES, contract, deleted, REFERENCE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

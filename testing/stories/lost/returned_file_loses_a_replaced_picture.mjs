@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The other side replaces a picture, with tracking on. The import says that nothing came in.
 // Right result: their change shows, as a suggestion, a comment or a notice.
-// Fails with: their change is nowhere
-// Known issue: A picture that the other side replaces
 import { writeFileSync } from "node:fs";
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";

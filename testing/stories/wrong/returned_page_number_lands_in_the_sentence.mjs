@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The other side corrects the page of a citation. Its digits are suggested in the sentence, and the citation is unchanged.
 // Right result: the sentence gains no stray figure.
-// Fails with: the sentence reads
-// Known issue: A cited page that the other side corrects
 import { writeFileSync } from "node:fs";
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { added, contract, deleted, LEASE } from "../lib/returns.mjs";

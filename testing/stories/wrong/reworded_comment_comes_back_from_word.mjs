@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Ann corrects her comment while the Word file is away. When it returns unchanged, her old wording is a new comment.
 // Right result: nothing comes in.
-// Fails with: her old wording is back
-// Known issue: A comment that you reword after an export
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Search gives the other side's comment as that of the person who imported their file.
 // Right result: it has the name that the file claims, as the comment's own card does.
-// Fails with: search says
-// Known issue: Search and comments from Word
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

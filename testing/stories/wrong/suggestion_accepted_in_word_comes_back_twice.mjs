@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // The other side accepts a suggestion in Word and changes nothing else. Its words come back as theirs, and Accept all doubles them.
 // Right result: the text reads as both sides agreed.
-// Fails with: the agreed line reads
-// Known issue: A suggestion that the other side accepts
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

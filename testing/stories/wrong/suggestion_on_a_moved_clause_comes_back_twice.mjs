@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // A suggestion in a moved clause goes out in a Word file, and is accepted here. The unchanged file brings it in again.
 // Right result: nothing comes in.
-// Fails with: the clause reads
-// Known issue: A suggestion in a clause that was moved
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { begin, contract, LEASE, until } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

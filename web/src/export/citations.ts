@@ -1,6 +1,8 @@
 // A link to an exhibit leads nowhere outside the dossier, so an export says in words what it led to.
 
+import type { Text } from "@codemirror/state";
 import { exhibitAt, pageAt } from "../format/styles";
+import type { Hunk } from "../review/differences";
 import type { Paragraph, Run } from "./paragraphs";
 
 /** The name of each exhibit, by its id. */
@@ -26,6 +28,23 @@ export function citedText(text: string, paragraphs: Paragraph[], names: Names): 
     return hasAny ? wordsOf(cited[nth].runs) + (line.endsWith("\r") ? "\r" : "") : line;
   });
   return lines.join("\n");
+}
+
+/** Where the citations are in a text that has them, and where they would go in the document. */
+export function citationsIn(text: Text, paragraphs: Paragraph[], names: Names) {
+  const all: (Hunk & { insert: string })[] = [];
+  let growth = 0;
+  for (const [index, { runs }] of paragraphs.entries()) {
+    let from = text.line(index + 1).from;
+    for (const [nth, run] of runs.entries()) {
+      const insert = citationAfter(runs, nth, names);
+      from += run.text.length;
+      const start = from + growth;
+      if (insert) all.push({ from, to: from, start, end: start + insert.length, insert });
+      growth += insert.length;
+    }
+  }
+  return all;
 }
 
 function wordsOf(runs: Run[]): string {

@@ -104,7 +104,13 @@ export function withTracking(old: Text, before: Formatting, all: Tracked[]) {
     if (clause) reference.reading = citation(clause, reference.isShort);
   }
   for (const it of stretches) mark(text, paragraphs, before, it);
-  return { text, paragraphs, left, place: (at: number, side: number) => changes.mapPos(at, side) };
+  return {
+    text,
+    paragraphs,
+    taken,
+    left,
+    place: (at: number, side: number) => changes.mapPos(at, side),
+  };
 }
 
 function mark(

@@ -8,7 +8,7 @@ import type { Dossier } from "../peer/dossier";
 import type { Suggestion, Thread } from "../peer/types";
 import { type Tracked, trackedOf } from "../review/differences";
 import { describeProposal, proposalOf } from "../review/proposal";
-import { textOf, toUnits } from "../text/units";
+import { textOf, toPoints, toUnits } from "../text/units";
 import { listOf, nameOf } from "../words";
 import { withCitations } from "./citations";
 import { toDocx } from "./docx";
@@ -49,13 +49,23 @@ export async function toWord(
     const text = `Suggested, on words that ${why}: ${words}`;
     return { from: it.from, to: it.to, remarks: [{ text, by: it.by }] };
   });
-  const moved = [...threads.map((it) => commented(text, it)), ...untracked].map((it) => {
+  const remarked = threads.map((it) => commented(text, it));
+  const sent = [
+    ...tracked.taken.map((it) => ({ ...it, op: all.get(it)!.op })),
+    ...remarked.map((it, nth) => ({ ...it, op: threads[nth].id })),
+  ].map(({ op, from, to }) => ({ op, from: toPoints(text, from), to: toPoints(text, to) }));
+  const moved = [...remarked, ...untracked].map((it) => {
     const to = tracked.place(it.to, -1);
     return { ...it, from: Math.min(to, tracked.place(it.from, 1)), to };
   });
   const { paragraphs, comments } = withComments(tracked.text, tracked.paragraphs, moved);
   const cited = withCitations(paragraphs, pictures.names);
-  return toDocx(cited, await converted(paragraphs, pictures), comments, origin);
+  return toDocx(
+    cited,
+    await converted(paragraphs, pictures),
+    comments,
+    origin && { ...origin, sent },
+  );
 }
 
 /** One version, with the changes to another tracked under the names of those who made them. */
@@ -92,7 +102,7 @@ export async function toRedline(
 }
 
 /** Those of the paragraphs' pictures that can be fetched. */
-async function converted(paragraphs: Paragraph[], pictures: Pictures) {
+export async function converted(paragraphs: Paragraph[], pictures: Pictures) {
   const all = picturesIn(paragraphs);
   await Promise.allSettled(all.map((exhibit) => pictures.load(exhibit)));
   const loaded = [...pictures.loaded].filter(([exhibit]) => all.includes(exhibit));

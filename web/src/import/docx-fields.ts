@@ -25,6 +25,8 @@ const TAKES_ARGUMENT = /^\\[lotfs*@#]$/;
 const DEEPEST = 256;
 /** Far longer than any address that can be kept. */
 const LONGEST_INSTRUCTION = 8192;
+/** So much is kept of what a reference shows, in which someone may have typed. */
+const LONGEST_RESULT = 2000;
 
 interface Field {
   instruction: string;
@@ -66,7 +68,7 @@ export class Fields {
     if (!reference) return;
     const isFirst = !reference.shown;
     if (isFirst) this.references.kept.push(reference);
-    reference.shown = (reference.shown + text).slice(0, PLACE_CHARS).toWellFormed();
+    reference.shown = (reference.shown + text).slice(0, LONGEST_RESULT).toWellFormed();
     // A relative one is short if it began so.
     if (isFirst && field!.isRelative) reference.isShort = /^\P{L}?\(\w+\)$/u.test(text);
     return { text: isFirst ? REFERENCE_SIGN : "", link: spellReference(reference) };

@@ -9,11 +9,12 @@ import {
   citation,
   namesByLine,
   type Reference,
+  referenceAt,
 } from "../format/references";
 import { formattingIn } from "../review/differences";
 import { withoutMarks } from "../text/direction";
 import { textOf } from "../text/units";
-import type { Loss } from "./losses";
+import { type Loss, PLACE_CHARS } from "./losses";
 
 /** What one reading of a file has met. */
 export class References {
@@ -63,25 +64,50 @@ export function anchorsIn(readings: Reading[]): Map<string, string> {
   return anchors;
 }
 
-/** Word shows a reference as it was last worked out, which may be another number than it has in any reading. */
-export function staleReferences(readings: Reading[]): Loss[] {
-  const { kept } = readings[0].references;
-  const finders = (kept.length ? readings : []).map((it) => {
+/** A reference that was kept live, where one reading has it. */
+export interface Shown {
+  at: number;
+  anchor: string;
+  /** What it reads in Word. */
+  shown: string;
+  /** What it would read here, by each reading of the file. */
+  numbers: string[];
+  after: string;
+}
+
+/** The references of each reading. */
+export function referencesIn(readings: Reading[]): Shown[][] {
+  const finders = (readings.some((it) => it.references.kept.length) ? readings : []).map((it) => {
     const [text, formatting] = [textOf(it.text), formattingIn(it)];
     const [{ clauses }, lines] = [numberingOf(text, formatting), anchoredLines(text, formatting)];
     return ({ anchor, isShort }: Reference) => citation(clauses.get(lines.get(anchor)!), isShort);
   });
-  return kept.flatMap(({ shown, after, ...reference }) => {
-    const bare = withoutMarks(shown)
-      .trim()
-      .replace(/\.(?=\(|$)/g, "");
-    const now = finders.map((it) => it(reference));
-    const isRight = now.some((it) => it === bare || (bare.startsWith("(") && it.endsWith(bare)));
-    return isRight
-      ? []
-      : {
-          what: `“${bare}” in a reference that was out of date, and reads “${now[0]}” here`,
-          after,
-        };
+  return readings.map(({ spans, references }) => {
+    const signs = spans
+      .filter(({ attribute, value }) => attribute === "link" && referenceAt(value))
+      .flatMap(({ from, to }) => Array.from({ length: to - from }, (_, nth) => from - 1 + nth));
+    return references.kept.map((it, nth) => ({
+      ...it,
+      at: signs[nth],
+      shown: withoutMarks(it.shown)
+        .trim()
+        .replace(/\.(?=\(|$)/g, ""),
+      numbers: finders.map((find) => find(it)),
+    }));
   });
+}
+
+/** Whether what Word shows of a reference is this number. */
+export function reads({ shown }: Shown, number: string): boolean {
+  return number === shown || (shown.startsWith("(") && number.endsWith(shown));
+}
+
+/** Word shows a reference as it was last worked out, which may be another number than it has in any reading. */
+export function staleReferences(all: Shown[]): Loss[] {
+  return all
+    .filter((it) => !it.numbers.some((number) => reads(it, number)))
+    .map(({ shown, numbers, after }) => ({
+      what: `“${shown.slice(0, PLACE_CHARS).toWellFormed()}” in a reference that was out of date, and reads “${numbers[0]}” here`,
+      after,
+    }));
 }

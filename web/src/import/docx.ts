@@ -1,17 +1,16 @@
 // Formatted text from a Word document, with its tracked changes and comments, and a list of what was left out.
 
 import { type Origin, originIn } from "../export/docx-origin";
-import type { RichText } from "../format/formatting";
 import type { Claim } from "../peer/types";
 import { type Hunk, type Tracked, trackedOf } from "../review/differences";
 import type { Point } from "./builder";
 import { BodyReader, ownHeader } from "./docx-body";
 import { Part } from "./docx-package";
-import { anchorsIn, References, staleReferences } from "./docx-references";
+import { anchorsIn, References, referencesIn, staleReferences } from "./docx-references";
 import { type Annotation, changesBetween } from "./docx-review";
 import { NOTHING } from "./docx-xml";
-import type { Embedded } from "./framing";
 import { describeLosses, type Loss } from "./losses";
+import { type Contents, wordlessChanges } from "./wordless";
 
 const APPEARANCE = "fonts, colours and alignment";
 /** What is left out of the file as a whole, and the elements that show it to be there. */
@@ -26,14 +25,14 @@ const MOST_MARGINS = 12;
 const WORD_REACH = 200;
 
 /** The wording is as it was before the tracked changes. */
-export interface WordFile extends RichText {
-  /** The text shows each of these as if its index were the id of an exhibit. */
-  pictures: Embedded[];
+export interface WordFile extends Contents {
   tracked: Tracked[];
+  /** The tracked changes that cannot be suggestions, as comments. */
+  unsuggested: Annotation[];
   /** Its comments. */
   annotations: Annotation[];
   /** The text with every change accepted, and where that differs in words. */
-  accepted: RichText;
+  accepted: Contents;
   hunks: Hunk[];
   /** Who changed the formatting at a position of that. */
   restyler(at: number): Claim | undefined;
@@ -53,12 +52,19 @@ export async function fromDocx(bytes: Uint8Array): Promise<WordFile> {
   const first = readBoth();
   const anchors = anchorsIn(first);
   const [old, now] = anchors.size ? readBoth(anchors) : first;
-  const { main, reader, text, spans } = old;
+  const { main, reader, text } = old;
+  const references = referencesIn([old, now]);
+  const [before, accepted] = [old, now].map(({ text, spans, reader: { pictures } }, nth) => ({
+    text,
+    spans,
+    pictures,
+    references: references[nth],
+  }));
   const all = [
     ...old.losses,
     // What the changes would bring and cannot is lost too.
     ...now.losses.filter(({ what }) => !old.losses.some((it) => it.what === what)),
-    ...staleReferences([old, now]),
+    ...staleReferences(before.references),
     ...lossesThroughout(main),
     ...(reader.isMarked ? [{ what: APPEARANCE }] : []),
   ];
@@ -73,9 +79,9 @@ export async function fromDocx(bytes: Uint8Array): Promise<WordFile> {
     const [from, to] = wordsFor(text, old.at(it.from), old.at(it.to));
     return { ...it, from, to };
   });
-  const [accepted, cautions] = [{ text: now.text, spans: now.spans }, describeLosses(all)];
-  const markup = { tracked, annotations, accepted, hunks, restyler };
-  return { text, spans, pictures: reader.pictures, cautions, ...markup, ...provenanceOf(main) };
+  const unsuggested = now === old ? [] : wordlessChanges([before, accepted], hunks, tracked);
+  const markup = { tracked, unsuggested, annotations, accepted, hunks, restyler };
+  return { ...before, cautions: describeLosses(all), ...markup, ...provenanceOf(main) };
 }
 
 function read(

@@ -21,8 +21,8 @@ interface Options {
   readsMarkdown?: boolean;
 }
 
-export function isMarkedUp({ tracked, annotations }: WordFile): boolean {
-  return tracked.length + annotations.length > 0;
+export function isMarkedUp({ tracked, unsuggested, annotations }: WordFile): boolean {
+  return tracked.length + unsuggested.length + annotations.length > 0;
 }
 
 /** Reads all of the files or none. It fails with a message that names a file. */

@@ -1,10 +1,12 @@
 // The changes and comments of a Word file, placed on a document: a new one, or the one that the file left.
 
-import type { Text } from "@codemirror/state";
-import { type Names, withCitations } from "../export/citations";
+import { ChangeSet, type Text } from "@codemirror/state";
+import type { Pictures } from "../exhibits/pictures";
+import { citationsIn, type Names, withCitations } from "../export/citations";
 import { toDocx } from "../export/docx";
 import type { WordPicture } from "../export/docx-pictures";
 import { paragraphsOf, picturesIn } from "../export/paragraphs";
+import { converted } from "../export/word";
 import type { RichText } from "../format/formatting";
 import { referenceAt } from "../format/references";
 import { parseStyle } from "../format/styles";
@@ -23,6 +25,8 @@ import { textOf, toPoints } from "../text/units";
 import { hunksBetween } from "./compared";
 import { fromDocx, type WordFile, wordsFor } from "./docx";
 import type { Annotation } from "./docx-review";
+import { PLACE_CHARS } from "./losses";
+import { wordlessChanges } from "./wordless";
 
 /** A remark of so many characters is within the format's limit, whatever their script. */
 const LONGEST_REMARK = /[^]{1,16000}/gu;
@@ -34,60 +38,97 @@ const STAND_IN: WordPicture = { bytes: new Uint8Array(1), type: "png", width: 1,
 export interface Placed {
   tracked: Tracked[];
   annotations: Annotation[];
-  /** How many of the changes were made with tracking off. */
-  untracked: number;
+  /** The changes that cannot be suggestions, as comments. */
+  unsuggested: Annotation[];
+}
+
+/** In whose name the changes come that a file does not track. */
+export function untrackedBy({ savedBy }: WordFile): Claim {
+  return { name: `${savedBy ?? "Someone"}, with tracking off` };
 }
 
 /**
  * Places a file's markup on the text that it was exported from, where whatever else differs was changed in the file
  * with tracking off. If the text is not known to be that, it is the text that has changed, and is left as it is.
+ * `held` has the text's pictures as an export would.
  */
 export async function placeOn(
   base: RichText,
   file: WordFile,
   isItsSource: boolean,
   exhibits: Names = new Map(),
+  held = new Map<string, WordPicture>(),
 ): Promise<Placed> {
-  // An export and an import do not give back quite what they took, so the file is compared with such a copy.
-  const paragraphs = paragraphsOf(textOf(base.text), formattingIn(base));
-  const pictures = new Map(picturesIn(paragraphs).map((it) => [it, STAND_IN]));
-  const copy = await fromDocx(toDocx(withCitations(paragraphs, exhibits), pictures));
-  const [lossy, edits] = [hunksBetween(base.text, copy.text), hunksBetween(copy.text, file.text)];
+  const { copy, toDocument } = await throughWord(base, exhibits, held);
+  const edits = hunksBetween(copy.text, file.text);
   const toBase = (from: number, to: number) => {
     const there = backThrough(edits, from, to);
-    return { ...backThrough(lossy, there.from, there.to), isExact: there.isExact };
+    const back = toDocument(there.from, there.to);
+    return { ...back, isExact: there.isExact && back.isExact };
   };
-  const silent: Claim = { name: `${file.savedBy ?? "Someone"}, with tracking off` };
+  const silent = untrackedBy(file);
   const annotations = file.annotations.map((it) => ({ ...it, ...toBase(it.from, it.to) }));
-  let tracked: Tracked[];
+  const [source, back] = isItsSource ? [copy, toDocument] : [file, toBase];
+  let [changes, hunks] = [file.tracked, file.hunks];
   if (isItsSource) {
-    const hunks = composed(
+    hunks = composed(
       edits.map((it) => ({ ...it, by: silent })),
       file.hunks,
     );
     const restyler = (at: number) => file.restyler(at) ?? silent;
-    tracked = trackedOf([copy, file.accepted], hunks as (Hunk & { by: Claim })[], restyler).map(
-      (it) => moved(it, copy, base, backThrough(lossy, it.from, it.to)),
-    );
-  } else {
-    const placed = file.tracked.map((it) => ({ it, there: toBase(it.from, it.to) }));
-    tracked = placed.flatMap(({ it, there }) =>
-      there.isExact ? moved(it, file, base, there) : [],
-    );
-    for (const { it, there } of placed.filter(({ there }) => !there.isExact)) {
-      const text = `Suggested, on words that read otherwise here: ${describeProposal(file.text.slice(it.from, it.to), it.insert)}`;
-      annotations.push({ ...there, resolved: false, remarks: [{ text, by: it.by }] });
+    changes = trackedOf([copy, file.accepted], hunks as (Hunk & { by: Claim })[], restyler);
+  }
+  const [carried, tracked, unsuggested] = [[] as Tracked[], [] as Tracked[], [] as Annotation[]];
+  for (const it of changes) {
+    const [there, was] = [back(it.from, it.to), source.text.slice(it.from, it.to)];
+    const placed = moved(it, source, base, there);
+    const onlyFormats = isItsSource && was === it.insert;
+    if ((there.isExact || onlyFormats) && !isIdle(base, placed)) {
+      carried.push(it);
+      tracked.push(placed);
+    } else if (!there.isExact || (was + it.insert).trim()) {
+      const text = `Suggested, on words that read otherwise here: ${describeProposal(was, it.insert)}`;
+      const around = source.text.slice(Math.max(0, it.from - PLACE_CHARS), it.from).trim();
+      const where = isItsSource ? `, after “${around}”` : "";
+      unsuggested.push({ ...there, resolved: false, remarks: [{ text: text + where, by: it.by }] });
     }
   }
+  for (const it of wordlessChanges([source, file.accepted], hunks, carried))
+    unsuggested.push({ ...it, ...back(it.from, it.to) });
   const labels = labelsOfNotes(file, base, toBase);
   for (const span of tracked.flatMap(({ spans }) => spans))
     span.value = labels.get(span.value) ?? span.value;
-  const isIdle = ({ from, to, insert, spans }: Tracked) =>
-    base.text.slice(from, to) === insert && !(insert && spans.length);
-  tracked = tracked.filter((it) => !isIdle(it));
   tracked.push(...newAnchors(file, base, tracked, toBase));
-  const untracked = tracked.filter(({ by }) => by.name.includes(silent.name)).length;
-  return { tracked, annotations, untracked };
+  return { tracked, annotations, unsuggested };
+}
+
+/** Those of a text's pictures that can be had, as an export gives them. */
+export function picturesOf(base: RichText, pictures: Pictures): Promise<Map<string, WordPicture>> {
+  return converted(paragraphsOf(textOf(base.text), formattingIn(base)), pictures);
+}
+
+/** An export and an import do not give back quite what they took, so a file is compared with such a copy. */
+async function throughWord(base: RichText, exhibits: Names, held: Map<string, WordPicture>) {
+  const text = textOf(base.text);
+  const paragraphs = paragraphsOf(text, formattingIn(base));
+  const pictures = new Map(picturesIn(paragraphs).map((it) => [it, held.get(it) ?? STAND_IN]));
+  const copy = await fromDocx(toDocx(withCitations(paragraphs, exhibits), pictures));
+  const citations = citationsIn(text, paragraphs, exhibits);
+  const cited = ChangeSet.of(citations, text.length).apply(text).toString();
+  const lossy = hunksBetween(cited, copy.text);
+  const cuts = (hunks: Hunk[], ...ends: number[]) =>
+    hunks.some(({ start, end }) => ends.some((at) => start < at && at < end));
+  /** It is not exact if it begins or ends in words that only the copy has. */
+  const toDocument = (from: number, to: number) => {
+    const there = backThrough(lossy, from, to);
+    const isExact = !cuts(lossy, from, to) && !cuts(citations, there.from, there.to);
+    return { ...backThrough(citations, there.from, there.to), isExact };
+  };
+  return { copy, toDocument };
+}
+
+function isIdle(base: RichText, { from, to, insert, spans }: Tracked): boolean {
+  return base.text.slice(from, to) === insert && !(insert && spans.length);
 }
 
 /** A change to one text, as one to the same place in another. */
@@ -142,9 +183,9 @@ function labelsOfNotes(
 }
 
 /** As the peer takes it. */
-export function toMarkup(text: string, { tracked, annotations }: Omit<Placed, "untracked">) {
+export function toMarkup(text: string, { tracked, annotations, unsuggested }: Placed) {
   const lines = textOf(text);
-  const threads = annotations.map(({ remarks, resolved, ...it }) => {
+  const threads = [...annotations, ...unsuggested].map(({ remarks, resolved, ...it }) => {
     const [from, to] = wordsFor(text, it.from, it.to).map((units) => toPoints(lines, units));
     const said = remarks.flatMap(({ text, by }) =>
       (text.toWellFormed().match(LONGEST_REMARK) ?? [""]).map((text) => ({ text, by })),

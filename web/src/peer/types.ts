@@ -4037,6 +4037,10 @@ export interface components {
         };
         /** @description How much of some markup was new. */
         MarkedUp: {
+            /** @description Who the file says made each of the suggestions. */
+            authors: string[];
+            /** @description A sentence for each place where the file departs from an earlier suggestion. A comment there says the same. */
+            departures: string[];
             /** @description How many changes and remarks the document had already. */
             known: number;
             /** @description How many of those are outdated already, since the document has changed at their words. */
@@ -4071,6 +4075,8 @@ export interface components {
             document: string;
             /** @description Whether the file was exported from that draft. A change that had been answered by then is then being made anew. */
             exported?: boolean;
+            /** @description The suggestions and threads that went out in the file. The suggestions are in its order. */
+            sent?: components["schemas"]["SentMarkup"][];
             threads: components["schemas"]["MarkedThread"][];
         };
         /** @description How an offer is taken. */
@@ -5054,6 +5060,15 @@ export interface components {
             /** @description Those on the list whose names begin so. */
             folder: string;
         };
+        /** @description A suggestion or a thread, and the text that an export put it on. */
+        SentMarkup: {
+            /** Format: int32 */
+            from: number;
+            /** @description The first 16 digits of its `op`. */
+            op: string;
+            /** Format: int32 */
+            to: number;
+        };
         /** @description Makes a card. */
         SetUpDevices: {
             /**
@@ -5962,6 +5977,7 @@ export type Run = components['schemas']['Run'];
 export type Seal = components['schemas']['Seal'];
 export type SeatState = components['schemas']['SeatState'];
 export type Selection = components['schemas']['Selection'];
+export type SentMarkup = components['schemas']['SentMarkup'];
 export type SetUpDevices = components['schemas']['SetUpDevices'];
 export type Settled = components['schemas']['Settled'];
 export type Settlement = components['schemas']['Settlement'];

@@ -18,6 +18,7 @@ import { textOf } from "../text/units";
 import { count, listOf, shorten } from "../words";
 
 const LISTED_CHANGES = 50;
+const TOLD_CHANGES = 3;
 const CHANGE_CHARS = 300;
 
 /** `dropped` files stand in for the user's choice. */
@@ -75,10 +76,11 @@ interface MarkupProps {
 
 /** The changes and comments in one file, and the question of which document they are for. */
 function Markup({ dossier, name, word, field }: MarkupProps) {
-  const { text, tracked, annotations } = word;
+  const { text, tracked, unsuggested, annotations } = word;
+  const changes = tracked.length + unsuggested.length;
   const remarks = annotations.flatMap((it) => it.remarks).length;
   const amounts = [
-    ...(tracked.length ? [count(tracked.length, "tracked change")] : []),
+    ...(changes ? [count(changes, "tracked change")] : []),
     ...(remarks ? [count(remarks, "comment")] : []),
   ];
   const home = homeOf(dossier, name, word);
@@ -165,7 +167,7 @@ async function make(dossier: Dossier, file: File, read: Read, taken: Set<string>
 
 /** Adds a file's changes and comments to a document, and says what came of that. */
 async function markUp(dossier: Dossier, document: string, word: WordFile, isNew: boolean) {
-  const { placeOn, toMarkup } = await import("../import/markup");
+  const { picturesOf, placeOn, toMarkup, untrackedBy } = await import("../import/markup");
   const basis = word.origin?.document === document ? word.origin.basis : undefined;
   const unheld = (problem: Problem) =>
     problem.kind === "not_found" ? undefined : Promise.reject(problem);
@@ -174,17 +176,28 @@ async function markUp(dossier: Dossier, document: string, word: WordFile, isNew:
   const draft = source || (await dossier.get("drafts/{document}", { document }));
   const pictures = new Pictures(dossier);
   await pictures.loadNames(draft.formats.values);
+  const base = richTextOf(draft);
+  const held = source
+    ? await picturesOf(base, pictures).finally(() => pictures.close())
+    : undefined;
   const placed =
     isNew && draft.text === word.text
-      ? { ...word, untracked: 0 }
-      : await placeOn(richTextOf(draft), word, !!source, pictures.names);
-  const origin = { document, basis: draft.basis, exported: !!source };
+      ? word
+      : await placeOn(base, word, !!source, pictures.names, held);
+  const sent = source ? word.origin?.sent : undefined;
+  const origin = { document, basis: draft.basis, exported: !!source, sent };
   const markup = { ...origin, ...toMarkup(draft.text, placed) };
-  const { suggestions, outdated, remarks, known } = await dossier.post("markup", markup);
+  const done = await dossier.post("markup", markup);
+  const { suggestions, outdated, remarks, known } = done;
+  const untracked = done.authors.filter((it) => it.includes(untrackedBy(word).name)).length;
+  const told = [...done.departures, ...placed.unsuggested.map(({ remarks }) => remarks[0].text)];
   const sentences = [
     `${count(suggestions, "suggestion")} and ${count(remarks, "comment")} came in.`,
     known > 0 && `Here already: ${known} more.`,
-    placed.untracked > 0 && `Made with tracking off: ${count(placed.untracked, "change")}.`,
+    untracked > 0 && `Made with tracking off: ${count(untracked, "change")}.`,
+    told.length > 0 &&
+      `Read the comments on ${count(told.length, "change")} before you accept anything.`,
+    ...told.slice(0, TOLD_CHANGES).map((it) => shorten(it.replace(/(?<!\.)$/, "."), CHANGE_CHARS)),
     outdated > 0 && `On words that have changed here since: ${count(outdated, "suggestion")}.`,
     !isNew &&
       !source &&

@@ -13,7 +13,7 @@ use super::{chars_of, find_document, formats::Formats, history::find_in_any, red
 use crate::{Kind, Person, Problem, Service, Viewed, timeline::Timeline};
 
 /// A basis has so many bytes of each id.
-const ID_BYTES: usize = 8;
+pub(super) const ID_BYTES: usize = 8;
 
 #[derive(Serialize, ToSchema)]
 pub struct Draft {

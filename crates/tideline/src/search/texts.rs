@@ -117,8 +117,12 @@ fn make(_: &Service, Loan { dossier, manifest, .. }: &Loan) -> Result<Vec<u8>, P
     for thread in view.threads() {
         let Some(&document) = numbers.get(&graph.id(thread.document).to_string()) else { continue };
         for remark in thread.remarks {
-            let (id, author) =
+            let (id, signer) =
                 (graph.id(remark.op).to_string(), Person::of(&view, remark.author).plain());
+            let author = match remark.claimed_author {
+                Some(name) => format!("“{name}”, says a file that {signer} brought in"),
+                None => signer,
+            };
             remarks.push(Remark {
                 id,
                 document,

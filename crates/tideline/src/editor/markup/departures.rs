@@ -1,0 +1,265 @@
+//! What has become of the suggestions that went out in a file.
+//!
+//! Wherever they and the file's changes touch, the words that each would leave are compared. So it does not matter
+//! whether a suggestion was accepted, rejected, struck out or typed over there.
+//!
+//! | The file | Comes in as |
+//! |---|---|
+//! | Reads the same | Nothing |
+//! | Has them whole, and more | The rest, as suggestions |
+//! | Reads otherwise | A comment with both wordings. Also a suggestion, if accepting either would outdate the other. |
+//!
+//! No suggestion is rejected on a file's word.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use tideline_core::{Attribute, Char, Dossier, Suggested, SuggestedFormat};
+
+use super::{Change, Claim, MarkedRemark, MarkedThread, Run, Sheet};
+use crate::Problem;
+
+/// Comparing words can scatter an untracked change among the words beside it, over so many knots at most.
+const SCATTERED_KNOTS: usize = 6;
+/// And with no more than this between two of them.
+const SCATTERED_CHARS: usize = 256;
+/// A remark of so many characters is within the format's limit, whatever their script.
+const REMARK_CHARS: usize = 16_000;
+/// The author of a comment that nobody wrote.
+const THE_FILE: &str = "The Word file";
+const UNSUGGESTED: &str = "That is only in this comment, since accepting both would mix the two.";
+
+/// What is left of a file's changes.
+#[derive(Default)]
+pub(super) struct Compared {
+    pub changes: Vec<Change>,
+    pub departures: Vec<Departure>,
+    /// How many only repeated what went out.
+    pub known: usize,
+}
+
+/// Some text on which a file does not have an earlier suggestion.
+pub(super) struct Departure {
+    range: Range<usize>,
+    pub text: String,
+}
+
+/// Changes of words with no more than white space between them.
+#[derive(Default)]
+struct Knot {
+    range: Range<usize>,
+    ours: Vec<Change>,
+    theirs: Vec<Change>,
+}
+
+pub(super) fn compare(
+    dossier: &Dossier,
+    (root, sheet): (Char, &Sheet),
+    sent: &[Change],
+    changes: Vec<Change>,
+) -> Result<Compared, Problem> {
+    let departures = lost_formatting(sent, &changes).collect();
+    let (words, formatting) = changes.into_iter().partition(is_of_words);
+    let mut compared = Compared { departures, ..Compared::default() };
+    let knots = knots(sheet, sent, words);
+    for (is_agreed, knot) in agreed(sheet, &knots).into_iter().zip(knots) {
+        if is_agreed {
+            compared.known += knot.theirs.len();
+        } else if knot.keeps_ours(sheet) {
+            compared.changes.extend(knot.theirs);
+        } else {
+            let (at, Range { start, end }) = (knot.range.start, knot.range.clone());
+            let (text, formats) = wording(sheet, knot.range.clone(), &knot.theirs);
+            let blank =
+                dossier.plan_suggestion_in((root, &sheet.chars), start as u32..end as u32, text)?;
+            let claimed_at_s = knot.theirs.last().map_or(0, |it| it.1.claimed_at_s);
+            let rival =
+                Suggested { formats, claimed_author: knot.authors(), claimed_at_s, ..blank };
+            let ours = Vec::from_iter(knot.ours.iter().map(|it| describe(&it.1))).join(", and to ");
+            let mut text =
+                format!("The suggestion to {ours} is struck out, rejected or altered in the file.");
+            if rival.was != rival.text {
+                text += &format!(" In its place, the file would {}.", describe(&rival));
+                match rival.fits() && knot.ours.iter().all(|it| cannot_mix(&it.1, &rival)) {
+                    true => compared.changes.push((at, rival)),
+                    false => text += &format!(" {UNSUGGESTED}"),
+                }
+            }
+            compared.departures.push(Departure { range: knot.range, text });
+        }
+    }
+    compared.changes.extend::<Vec<_>>(formatting);
+    Ok(compared)
+}
+
+/// What to say in place of a change, if it could mix with one that its author made in an earlier file and not in this.
+pub(super) fn revision(sheet: &Sheet, withdrawn: &[Change], new: &Change) -> Option<Departure> {
+    let range = range_of(new);
+    let clashes = |old: &&Change| {
+        let other = range_of(old);
+        old.1.claimed_author == new.1.claimed_author
+            && is_blank(sheet, range.end.min(other.end)..range.start.max(other.start))
+            && (is_of_words(old) && is_of_words(new) && !old.1.text.is_empty())
+            && !cannot_mix(&old.1, &new.1)
+    };
+    let (old, new) = (describe(&withdrawn.iter().find(clashes)?.1), describe(&new.1));
+    let text =
+        format!("An earlier file would {old}. In its place, this one would {new}. {UNSUGGESTED}");
+    Some(Departure { range, text })
+}
+
+/// The suggestions that only format some words, where the file changes nothing. Word cannot track a link or an anchor.
+fn lost_formatting(sent: &[Change], changes: &[Change]) -> impl Iterator<Item = Departure> {
+    let shows = |it: &SuggestedFormat| !matches!(it.attribute, Attribute::LINK | Attribute::ANCHOR);
+    let formatting =
+        sent.iter().filter(move |it| !is_of_words(it) && it.1.formats.iter().any(shows));
+    formatting.filter_map(|it| {
+        let range = range_of(it);
+        let touches = |other: &Change| other.0 <= range.end && range.start <= range_of(other).end;
+        let text = format!("The suggestion to {} is not in the file.", describe(&it.1));
+        (!changes.iter().any(touches)).then_some(Departure { range, text })
+    })
+}
+
+fn knots(sheet: &Sheet, sent: &[Change], theirs: Vec<Change>) -> Vec<Knot> {
+    let ours = sent.iter().filter(|it| is_of_words(it)).map(|it| (it.clone(), true));
+    let mut all = Vec::from_iter(ours.chain(theirs.into_iter().map(|it| (it, false))));
+    all.sort_by_key(|it| it.0.0);
+    let (mut knots, mut reach) = (Vec::<Knot>::new(), 0);
+    for (change, is_ours) in all {
+        let range = range_of(&change);
+        if knots.is_empty() || !is_blank(sheet, reach..range.start) {
+            knots.push(Knot { range: range.clone(), ..Knot::default() });
+        }
+        // Words that begin like those after them could as well have been added after those.
+        let after = sheet.letters.get(range.end..).unwrap_or_default();
+        let slack = change.1.text.chars().zip(after).take_while(|it| is_ours && it.0 == *it.1);
+        reach = reach.max(range.end + slack.count());
+        let Some(knot) = knots.last_mut() else { continue };
+        knot.range.end = knot.range.end.max(range.end);
+        if is_ours { &mut knot.ours } else { &mut knot.theirs }.push(change);
+    }
+    knots
+}
+
+/// For each knot, whether both sides would leave the same words in it, alone or together with its neighbours.
+fn agreed(sheet: &Sheet, knots: &[Knot]) -> Vec<bool> {
+    let mut agreed = vec![false; knots.len()];
+    let reads_alike = |run: &[Knot]| {
+        let range = run[0].range.start..run[run.len() - 1].range.end;
+        run.windows(2).all(|it| it[1].range.start <= it[0].range.end + SCATTERED_CHARS)
+            && wording(sheet, range.clone(), run.iter().flat_map(|it| &it.ours)).0
+                == wording(sheet, range, run.iter().flat_map(|it| &it.theirs)).0
+    };
+    for nth in (0..knots.len()).filter(|&it| !knots[it].ours.is_empty()) {
+        let of_length = |length: usize| {
+            ((nth + 1).saturating_sub(length)..=nth).map(move |start| start..start + length)
+        };
+        let is_open =
+            |run: &Range<usize>| agreed.get(run.clone()).is_some_and(|it| !it.contains(&true));
+        let mut runs = (1..=SCATTERED_KNOTS).flat_map(of_length);
+        if let Some(run) = runs.find(|it| is_open(it) && reads_alike(&knots[it.clone()])) {
+            agreed[run].fill(true);
+        }
+    }
+    agreed
+}
+
+impl Knot {
+    /// Whether every suggestion of ours is among their changes.
+    fn keeps_ours(&self, sheet: &Sheet) -> bool {
+        let ours = Vec::from_iter(sheet.runs_of(&self.ours));
+        let known = ours.iter().map(|it| it.0.clone()).collect();
+        let met = sheet.runs(&self.theirs, &known).into_iter().filter_map(|run| match run {
+            Run::Known(_, gist) => Some(gist),
+            Run::Interrupted(it) => Some(it.gist),
+            Run::New(_) => None,
+        });
+        let met = BTreeSet::from_iter(met);
+        let kept = ours.into_iter().filter(|it| met.contains(&it.0)).flat_map(|it| it.1);
+        BTreeSet::from_iter(kept).len() == self.ours.len()
+    }
+
+    /// Those who add words in the file, or else those who delete them.
+    fn authors(&self) -> String {
+        let adds = self.theirs.iter().any(|it| !it.1.text.is_empty());
+        let changes = self.theirs.iter().filter(|it| !adds || !it.1.text.is_empty());
+        let names = BTreeSet::from_iter(changes.map(|it| it.1.claimed_author.as_str()));
+        Claim { name: Vec::from_iter(names).join(" and "), at_s: None }.cleaned_name()
+    }
+}
+
+impl Departure {
+    /// It is on its own text, or else on the word before, or the next. A draft with no text can have none.
+    pub fn thread(&self, sheet: &Sheet) -> Option<MarkedThread> {
+        let Range { start: mut from, end: mut to } = self.range;
+        if is_blank(sheet, from..to) {
+            let is_inked = |it: &char| !it.is_whitespace();
+            let (before, after) = sheet.letters.split_at_checked(from)?;
+            let at = before
+                .iter()
+                .rposition(is_inked)
+                .or_else(|| Some(from + after.iter().position(is_inked)?))?;
+            from = at - sheet.letters[..at].iter().rev().take_while(|it| is_inked(it)).count();
+            to = at + sheet.letters[at..].iter().take_while(|it| is_inked(it)).count();
+        }
+        let remark = |part: &[char]| MarkedRemark {
+            text: part.iter().collect(),
+            by: Claim { name: THE_FILE.into(), at_s: None },
+        };
+        let remarks = Vec::from_iter(self.text.chars()).chunks(REMARK_CHARS).map(remark).collect();
+        Some(MarkedThread { from: from as u32, to: to as u32, resolved: false, remarks })
+    }
+}
+
+/// How some text would read with some changes to it, and how their words would look.
+fn wording<'a>(
+    sheet: &Sheet,
+    range: Range<usize>,
+    changes: impl IntoIterator<Item = &'a Change>,
+) -> (String, Vec<SuggestedFormat>) {
+    let (mut letters, mut formats, mut done) = (Vec::new(), Vec::new(), range.start);
+    for change @ (at, it) in changes {
+        letters.extend_from_slice(sheet.letters.get(done..*at).unwrap_or_default());
+        let shift = letters.len() as u32;
+        formats.extend(it.formats.iter().map(|it| SuggestedFormat {
+            slots: it.slots.start + shift..it.slots.end + shift,
+            ..it.clone()
+        }));
+        letters.extend(it.text.chars());
+        done = done.max(range_of(change).end);
+    }
+    letters.extend_from_slice(sheet.letters.get(done..range.end).unwrap_or_default());
+    (letters.into_iter().collect(), formats)
+}
+
+/// Whether `new` adds no words, or each does away with the words that `old` is on, so that only one can be accepted.
+fn cannot_mix(old: &Suggested, new: &Suggested) -> bool {
+    let replaces = |it: &Suggested| it.was.contains(&old.was) && !it.text.contains(&old.was);
+    new.text.is_empty() || replaces(old) && replaces(new)
+}
+
+fn describe(Suggested { was, text, .. }: &Suggested) -> String {
+    let quoted = |words: &str| match words.trim_matches('\n') {
+        "" => "a break between paragraphs".into(),
+        words => format!("“{words}”"),
+    };
+    match (was.is_empty(), text.is_empty()) {
+        _ if was == text => format!("change the formatting of {}", quoted(was)),
+        (true, _) => format!("add {}", quoted(text)),
+        (_, true) => format!("delete {}", quoted(was)),
+        _ => format!("replace {} with {}", quoted(was), quoted(text)),
+    }
+}
+
+fn range_of((at, it): &Change) -> Range<usize> {
+    *at..at + it.was.chars().count()
+}
+
+fn is_of_words((_, it): &Change) -> bool {
+    it.was != it.text
+}
+
+/// True as well of a range that ends before it starts.
+fn is_blank(sheet: &Sheet, range: Range<usize>) -> bool {
+    sheet.letters.get(range).unwrap_or_default().iter().all(|it| it.is_whitespace())
+}
