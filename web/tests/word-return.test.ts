@@ -157,7 +157,7 @@ test("their reply joins a comment that was reworded, though we have since said t
   const { op } = await office.ask(it.ann, "comments", { comment });
   const file = await it.send();
   await office.ask(it.ann, "comments", { reword: { remark: op, text: "Is 400 fair?" } });
-  await office.ask(it.ann, "comments", { reply: { to: op, text: "Yes." } });
+  await office.ask(it.ann, "comments", { reply: { thread: op, text: "Yes." } });
   const extended = strFromU8(file["word/commentsExtended.xml"]).replace(
     "</w15:commentsEx>",
     '<w15:commentEx w15:paraId="0000000A" w15:paraIdParent="00000001"/>$&',
@@ -196,9 +196,11 @@ test("any suggestions are no news when they come back, untouched or accepted", a
       const { departures, remarks } = await office.ask(ann, "markup", markup);
       const now: Suggestion[] = (await office.ask(ann, `suggestions?document=${document}`)).listed;
       const worded = (all: Suggestion[]) => all.filter(({ was, insert }) => was !== insert);
-      expect
-        .soft([departures, remarks, worded(now)], `seed ${seed} ${it === file}`)
-        .toEqual([[], 0, worded(listed)]);
+      expect([departures, remarks, worded(now)], `seed ${seed} ${it === file}`).toEqual([
+        [],
+        0,
+        worded(listed),
+      ]);
     }
   }
 });

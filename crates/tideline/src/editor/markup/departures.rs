@@ -28,6 +28,9 @@ const REMARK_CHARS: usize = 16_000;
 const THE_FILE: &str = "The Word file";
 const UNSUGGESTED: &str = "That is only in this comment, since accepting both would mix the two.";
 
+/// Some words, and how they look.
+type Wording = (String, Vec<SuggestedFormat>);
+
 /// What is left of a file's changes.
 #[derive(Default)]
 pub(super) struct Compared {
@@ -61,26 +64,52 @@ pub(super) fn compare(
     let (words, formatting) = changes.into_iter().partition(is_of_words);
     let mut compared = Compared { departures, ..Compared::default() };
     let knots = knots(sheet, sent, words);
-    for (is_agreed, knot) in agreed(sheet, &knots).into_iter().zip(knots) {
-        if is_agreed {
-            compared.known += knot.theirs.len();
-        } else if knot.keeps_ours(sheet) {
+    let suggest = |range: Range<usize>, (text, formats), theirs: &[&Change]| {
+        let positions = range.start as u32..range.end as u32;
+        let blank = dossier.plan_suggestion_in((root, &sheet.chars), positions, text)?;
+        let claimed_at_s = theirs.last().map_or(0, |it| it.1.claimed_at_s);
+        Ok::<_, Problem>(Suggested {
+            formats,
+            claimed_author: authors(theirs),
+            claimed_at_s,
+            ..blank
+        })
+    };
+    let mut is_settled = vec![false; knots.len()];
+    for nth in (0..knots.len()).filter(|&it| !knots[it].ours.is_empty()) {
+        if let Some(run) = runs_around(&knots, nth, &is_settled)
+            .into_iter()
+            .find(|it| agree(sheet, &knots[it.clone()]))
+        {
+            compared.known += knots[run.clone()].iter().map(|it| it.theirs.len()).sum::<usize>();
+            is_settled[run].fill(true);
+        }
+    }
+    for nth in (0..knots.len()).filter(|&it| !knots[it].keeps_ours(sheet)) {
+        for run in runs_around(&knots, nth, &is_settled) {
+            let Some((range, words)) = beside_ours(sheet, &knots[run.clone()]) else { continue };
+            let theirs = Vec::from_iter(knots[run.clone()].iter().flat_map(|it| &it.theirs));
+            let rest = suggest(range.clone(), words, &theirs)?;
+            if rest.fits() {
+                compared.changes.push((range.start, rest));
+                is_settled[run].fill(true);
+                break;
+            }
+        }
+    }
+    for (knot, _) in knots.into_iter().zip(is_settled).filter(|it| !it.1) {
+        if knot.keeps_ours(sheet) {
             compared.changes.extend(knot.theirs);
         } else {
-            let (at, Range { start, end }) = (knot.range.start, knot.range.clone());
-            let (text, formats) = wording(sheet, knot.range.clone(), &knot.theirs);
-            let blank =
-                dossier.plan_suggestion_in((root, &sheet.chars), start as u32..end as u32, text)?;
-            let claimed_at_s = knot.theirs.last().map_or(0, |it| it.1.claimed_at_s);
-            let rival =
-                Suggested { formats, claimed_author: knot.authors(), claimed_at_s, ..blank };
+            let words = wording(sheet, knot.range.clone(), &knot.theirs);
+            let rival = suggest(knot.range.clone(), words, &Vec::from_iter(&knot.theirs))?;
             let ours = Vec::from_iter(knot.ours.iter().map(|it| describe(&it.1))).join(", and to ");
             let mut text =
                 format!("The suggestion to {ours} is struck out, rejected or altered in the file.");
             if rival.was != rival.text {
                 text += &format!(" In its place, the file would {}.", describe(&rival));
                 match rival.fits() && knot.ours.iter().all(|it| cannot_mix(&it.1, &rival)) {
-                    true => compared.changes.push((at, rival)),
+                    true => compared.changes.push((knot.range.start, rival)),
                     false => text += &format!(" {UNSUGGESTED}"),
                 }
             }
@@ -141,27 +170,68 @@ fn knots(sheet: &Sheet, sent: &[Change], theirs: Vec<Change>) -> Vec<Knot> {
     knots
 }
 
-/// For each knot, whether both sides would leave the same words in it, alone or together with its neighbours.
-fn agreed(sheet: &Sheet, knots: &[Knot]) -> Vec<bool> {
-    let mut agreed = vec![false; knots.len()];
-    let reads_alike = |run: &[Knot]| {
-        let range = run[0].range.start..run[run.len() - 1].range.end;
-        run.windows(2).all(|it| it[1].range.start <= it[0].range.end + SCATTERED_CHARS)
-            && wording(sheet, range.clone(), run.iter().flat_map(|it| &it.ours)).0
-                == wording(sheet, range, run.iter().flat_map(|it| &it.theirs)).0
+/// The runs of knots among which one's changes could be scattered, the shortest first.
+fn runs_around(knots: &[Knot], nth: usize, is_settled: &[bool]) -> Vec<Range<usize>> {
+    let of_length = |length: usize| {
+        ((nth + 1).saturating_sub(length)..=nth).map(move |start| start..start + length)
     };
-    for nth in (0..knots.len()).filter(|&it| !knots[it].ours.is_empty()) {
-        let of_length = |length: usize| {
-            ((nth + 1).saturating_sub(length)..=nth).map(move |start| start..start + length)
-        };
-        let is_open =
-            |run: &Range<usize>| agreed.get(run.clone()).is_some_and(|it| !it.contains(&true));
-        let mut runs = (1..=SCATTERED_KNOTS).flat_map(of_length);
-        if let Some(run) = runs.find(|it| is_open(it) && reads_alike(&knots[it.clone()])) {
-            agreed[run].fill(true);
-        }
-    }
-    agreed
+    let are_near = |it: &[Knot]| it[1].range.start <= it[0].range.end + SCATTERED_CHARS;
+    let is_open = |run: &Range<usize>| {
+        is_settled.get(run.clone()).is_some_and(|it| !it.contains(&true))
+            && knots[run.clone()].windows(2).all(are_near)
+    };
+    (1..=SCATTERED_KNOTS).flat_map(of_length).filter(is_open).collect()
+}
+
+fn range_of_run(run: &[Knot]) -> Range<usize> {
+    run[0].range.start..run[run.len() - 1].range.end
+}
+
+/// Whether both sides would leave the same words.
+fn agree(sheet: &Sheet, run: &[Knot]) -> bool {
+    wording(sheet, range_of_run(run), run.iter().flat_map(|it| &it.ours)).0
+        == wording(sheet, range_of_run(run), run.iter().flat_map(|it| &it.theirs)).0
+}
+
+/// The one change that would make our wording theirs, if there is one that touches no suggestion of ours.
+fn beside_ours(sheet: &Sheet, run: &[Knot]) -> Option<(Range<usize>, Wording)> {
+    let (whole, ours) = (range_of_run(run), Vec::from_iter(run.iter().flat_map(|it| &it.ours)));
+    let (theirs, formats) = wording(sheet, whole.clone(), run.iter().flat_map(|it| &it.theirs));
+    (0..=ours.len()).find_map(|nth| {
+        let (before, after) = ours.split_at(nth);
+        let start = before.last().map_or(whole.start, |it| range_of(it).end);
+        let end = after.first().map_or(whole.end, |it| it.0);
+        let head = wording(sheet, whole.start..start, before.iter().copied()).0;
+        let tail = wording(sheet, end..whole.end, after.iter().copied()).0;
+        let new = Vec::from_iter(theirs.strip_prefix(&head)?.strip_suffix(&tail)?.chars());
+        let old = sheet.letters.get(start..end).filter(|&it| *it != *new)?;
+        let lead = shared_words(old.iter().zip(&new));
+        let trail = shared_words(old[lead..].iter().rev().zip(new[lead..].iter().rev()));
+        ((lead > 0 || before.is_empty()) && (trail > 0 || after.is_empty())).then_some(())?;
+        let text = &new[lead..new.len() - trail];
+        let (shift, last) = ((head.chars().count() + lead) as u32, text.len() as u32 + 1);
+        let clipped = formats.iter().map(|it| SuggestedFormat {
+            slots: it.slots.start.saturating_sub(shift).max(1)
+                ..it.slots.end.saturating_sub(shift).min(last),
+            ..it.clone()
+        });
+        let formats = clipped.filter(|it| !it.slots.is_empty()).collect();
+        Some((start + lead..end - trail, (text.iter().collect(), formats)))
+    })
+}
+
+/// How many letters two texts begin with alike, up to the last white space among those.
+fn shared_words<'a>(pairs: impl Iterator<Item = (&'a char, &'a char)>) -> usize {
+    let shared = pairs.take_while(|it| it.0 == it.1).zip(1..);
+    shared.filter(|it| it.0.0.is_whitespace()).last().map_or(0, |it| it.1)
+}
+
+/// Those who add words, or else those who delete them.
+fn authors(changes: &[&Change]) -> String {
+    let adds = changes.iter().any(|it| !it.1.text.is_empty());
+    let changes = changes.iter().filter(|it| !adds || !it.1.text.is_empty());
+    let names = BTreeSet::from_iter(changes.map(|it| it.1.claimed_author.as_str()));
+    Claim { name: Vec::from_iter(names).join(" and "), at_s: None }.cleaned_name()
 }
 
 impl Knot {
@@ -177,14 +247,6 @@ impl Knot {
         let met = BTreeSet::from_iter(met);
         let kept = ours.into_iter().filter(|it| met.contains(&it.0)).flat_map(|it| it.1);
         BTreeSet::from_iter(kept).len() == self.ours.len()
-    }
-
-    /// Those who add words in the file, or else those who delete them.
-    fn authors(&self) -> String {
-        let adds = self.theirs.iter().any(|it| !it.1.text.is_empty());
-        let changes = self.theirs.iter().filter(|it| !adds || !it.1.text.is_empty());
-        let names = BTreeSet::from_iter(changes.map(|it| it.1.claimed_author.as_str()));
-        Claim { name: Vec::from_iter(names).join(" and "), at_s: None }.cleaned_name()
     }
 }
 
@@ -216,7 +278,7 @@ fn wording<'a>(
     sheet: &Sheet,
     range: Range<usize>,
     changes: impl IntoIterator<Item = &'a Change>,
-) -> (String, Vec<SuggestedFormat>) {
+) -> Wording {
     let (mut letters, mut formats, mut done) = (Vec::new(), Vec::new(), range.start);
     for change @ (at, it) in changes {
         letters.extend_from_slice(sheet.letters.get(done..*at).unwrap_or_default());
