@@ -90,6 +90,13 @@ for (const [how, change] of [
     expect([await it.said(), await it.waiting()]).toEqual([[told], ["> not"]]);
   });
 
+test("so is a deletion that they reject, beside a change of their own", async ({ office }) => {
+  const it = await lease(office, ["Pets", " are", ""]);
+  await it.receive(await it.send(), (all) => rejected(all).replace("Signed", "Sealed"));
+  expect(await it.said()).toEqual([expect.stringContaining("to delete “ are” is struck out")]);
+  expect(await it.waiting()).toEqual([" are>", "Signed>Sealed"]);
+});
+
 test("a figure that answers ours is a rival to it, and is not added to it", async ({ office }) => {
   const it = await lease(office, ["", "400", "975"]);
   const file = await it.send();

@@ -193,10 +193,15 @@ fn agree(sheet: &Sheet, run: &[Knot]) -> bool {
         == wording(sheet, range_of_run(run), run.iter().flat_map(|it| &it.theirs)).0
 }
 
-/// The one change that would make our wording theirs, if there is one that touches no suggestion of ours.
+/// The one change that would make our wording theirs, if it touches no suggestion of ours, and adds less than
+/// their changes do.
 fn beside_ours(sheet: &Sheet, run: &[Knot]) -> Option<(Range<usize>, Wording)> {
     let (whole, ours) = (range_of_run(run), Vec::from_iter(run.iter().flat_map(|it| &it.ours)));
     let (theirs, formats) = wording(sheet, whole.clone(), run.iter().flat_map(|it| &it.theirs));
+    // A deletion that they have rejected is not one that they have accepted and typed again.
+    ours.iter().all(|it| !it.1.was.contains(&it.1.text)).then_some(())?;
+    let added: usize =
+        run.iter().flat_map(|it| &it.theirs).map(|it| it.1.text.chars().count()).sum();
     (0..=ours.len()).find_map(|nth| {
         let (before, after) = ours.split_at(nth);
         let start = before.last().map_or(whole.start, |it| range_of(it).end);
@@ -208,7 +213,7 @@ fn beside_ours(sheet: &Sheet, run: &[Knot]) -> Option<(Range<usize>, Wording)> {
         let lead = shared_words(old.iter().zip(&new));
         let trail = shared_words(old[lead..].iter().rev().zip(new[lead..].iter().rev()));
         ((lead > 0 || before.is_empty()) && (trail > 0 || after.is_empty())).then_some(())?;
-        let text = &new[lead..new.len() - trail];
+        let text = Some(&new[lead..new.len() - trail]).filter(|it| it.len() < added)?;
         let (shift, last) = ((head.chars().count() + lead) as u32, text.len() as u32 + 1);
         let clipped = formats.iter().map(|it| SuggestedFormat {
             slots: it.slots.start.saturating_sub(shift).max(1)
