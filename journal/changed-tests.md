@@ -747,3 +747,15 @@ It is now two tests, and both check the preview as before. One has 24 MiB, which
 
 Two tests in `review-conversion.test.ts` follow what `placeOn` now returns. It no longer counts untracked changes, so the random test checks that none became a comment instead; its check of the authors' names still fails on any untracked one.
 The other test reads a change that could not be placed from `unsuggested` as well as `annotations`, and expects the same words.
+
+## With recorded clauses
+
+| Test | Change | Is it as strict? |
+|---|---|---|
+| The judge of random stories, on restoring a version | It is as it was at `f5c52a4c`: a restoring is no choice for the cards on screen | Stricter. It also faults a word that the restored version had, so its counts are an upper bound. CI's runs of seeds pass. Three of the cured stories, 200681, 201922 and 208212, now stop at their restoring, and are pinned so. They alone are played with the looser judge as well, to reach the faults that they were kept for. |
+| The same judge, on positions | It counts characters, where it counted bytes | The same for the old layouts, which are ASCII. A footnote's sign is not. |
+| `a_mark_for_a_word_that_was_deleted_and_restored_goes_with_its_line` | It is one line of the list `still_wrong` | The same seed and fault. The list pins every other story that is known to go wrong. |
+| `a_phrase_runs_past_a_footnotes_sign` | None | It had [been put back](#searchs-tests-put-back), and compares the whole quotation. |
+| `tips_take_under_ten_bytes_for_each_author_each_way` | It is back, with its old bound on the whole message, and is expected to fail | The looser test stays beside it. One byte for each pin would pass, and let a twin through once in 256. |
+| `all_the_joins_of_hundreds_of_grants_together_are_brief` | New. It holds the sum of the joins to the old 40,000 steps, and is expected to fail. | The limit on one join stays. |
+| `wrong/word_import_raises_the_digits_of_a_tracked_footnote` | It looks for the footnote's words in a suggestion, where it looked in a comment | Yes. A tracked change now comes in as a suggestion, so the story failed even without its trigger. |

@@ -91,6 +91,16 @@ fn the_blocks_of_hundreds_of_grants_are_joined_briefly() {
     }
 }
 
+#[test]
+#[should_panic(expected = "all joins take")] // Known bug.
+fn all_the_joins_of_hundreds_of_grants_together_are_brief() {
+    let name = "an admin's grants to themselves, one in each pack";
+    let entry = corpus::entries().unwrap().into_iter().find(|it| it.name == name).unwrap();
+    let trial = Trial::run(&entry.program, 200, Reach::Local).unwrap().unwrap();
+    let steps = trial.findings().find(|it| it.stage == "join blocks").unwrap().steps;
+    assert!(steps <= MOST_STEPS_HOLDING_UP_SAVES, "all joins take {steps} steps");
+}
+
 /// Packets vary these steps a little, but far less than the walk for each pack that this once found.
 #[test]
 fn serving_a_history_of_many_packs_follows_its_bytes() -> Result<()> {

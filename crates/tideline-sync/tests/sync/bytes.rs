@@ -94,6 +94,19 @@ fn tips_take_under_ten_bytes_for_each_author_each_way_and_their_pins_two() -> Re
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "tips take")] // Known bug.
+fn tips_take_under_ten_bytes_for_each_author_each_way() {
+    let mut office = ahead_of_bob(2 * AUTHORS).unwrap();
+    let record = office.record();
+    office.sync("bob", "ann").unwrap().expect("they did not catch up");
+    assert!(office.agree(&["ann", "bob"]));
+    let tips = record.take().into_iter().filter(|it| matches!(it.1, Message::Tips(_)));
+    let lengths = Vec::from_iter(tips.map(|it| it.1.encode().len()));
+    assert_eq!(lengths.len(), 2);
+    assert!(lengths.iter().all(|&it| it < 10 * 2 * AUTHORS), "tips take {lengths:?} bytes");
+}
+
 /// Mal has given Ann and Bob each a fork, and the two have the same abridged name.
 fn forks_that_look_alike() -> Result<(Office, [Name; 2])> {
     let (mut office, mal) = (Office::of_editors(&["bob", "cy", "mal"])?, signer_named("mal"));
