@@ -28,6 +28,9 @@ The new layout has numbered clauses, of which half have no full stop, half end i
 
 Cards are counted in the stories that pass, so those that have gone were needless. The last row's judge [is stricter](changed-tests.md#with-recorded-clauses) after than before. Nine of its eleven are words that "came back" before any choice; the two that were traced came with a version that had been restored on purpose.
 
+Seeds from 500,000 were played only once the fix was final, with `SEEDS=3` and without the stories of anything. Of 900, 23 went wrong before, and none after, but one has a mark that cannot be cleared. Cards fell from 861 to 435.
+The time to list them was not measured.
+
 ## Still wrong
 
 **The class is not ended.** `still_wrong`, in `work_at_random/wandering.rs`, pins each story that is known to go wrong, with its kind of fault. No wording is rehearsed on a copy before it is offered.

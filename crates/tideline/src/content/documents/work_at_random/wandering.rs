@@ -631,6 +631,14 @@ macro_rules! still_wrong {
 still_wrong! {
     a_deleted_clause_that_is_moved_twice_and_restored_is_marked: numbered(ANYTHING), 46, "came back";
     a_mark_for_a_word_that_was_deleted_and_restored_goes_with_its_line: ANYTHING, 204_519, "came back";
+    a_mark_on_lines_that_were_added_above_the_first_can_be_cleared: numbered(DRAFTING), 500_106, "endless";
+    a_word_that_two_people_deleted_is_marked_if_a_choice_brings_it_back: TYPING, 400_066, "came back";
+    typing_400111_leaves_no_wrong_text: TYPING, 400_111, "came back";
+    typing_400982_leaves_no_wrong_text: TYPING, 400_982, "garbled";
+    numbered_400011_leaves_no_wrong_text: numbered(APART_IN_FILES), 400_011, "came back";
+    numbered_400299_leaves_no_wrong_text: numbered(DRAFTING), 400_299, "garbled";
+    numbered_400142_leaves_no_wrong_text: numbered(ANYTHING), 400_142, "garbled";
+    numbered_400273_leaves_no_wrong_text: numbered(ANYTHING), 400_273, "dropped by a choice";
     anything_200681_leaves_no_wrong_text: ANYTHING, 200_681, "came back";
     anything_201922_leaves_no_wrong_text: ANYTHING, 201_922, "came back";
     anything_208212_leaves_no_wrong_text: ANYTHING, 208_212, "came back";
