@@ -154,17 +154,19 @@ function Lose({ device, lost }: { device: number; lost(): void }) {
       </Form>
     );
   const left = outcome.dossiers.filter(({ state }) => state !== "final");
+  const open = outcome.dossiers.filter(({ state, caveat }) => state !== "final" || caveat);
   return (
     <>
       <p role="status">
         It is out of {count(outcome.dossiers.length - left.length, "dossier")} for good.
       </p>
       <ul class="rows">
-        {left.map(({ dossier, name, state }) => (
+        {open.map(({ dossier, name, state, caveat }) => (
           <li key={dossier}>
             <div>
               <bdi>{name}</bdi>
               <small>{STATES[state]}</small>
+              {caveat && <small>{caveat}</small>}
             </div>
           </li>
         ))}

@@ -171,7 +171,7 @@ function Row({ dossier, profile, rank }: Within & { profile: Profile; rank: numb
               "Replace a lost key…",
               dialog(
                 `Replace the key of ${name}`,
-                <ReplaceKey dossier={dossier} person={person} />,
+                <ReplaceKey dossier={dossier} person={person} who={who} />,
               ),
             ],
             governs && isMember && !needsVotes && ["Remove…", () => remove(dossier, person, who)],

@@ -90,14 +90,14 @@ export function voteOut(dossier: Dossier, person: Person, who = person.key) {
   );
 }
 
-export function ReplaceKey({ dossier, person }: Within & { person: Person }) {
+export function ReplaceKey({ dossier, person, who }: Within & { person: Person; who: string }) {
   const [typed, setTyped] = useState("");
   const [since, setSince] = useState<string | null>(null);
   const key = typed.trim().toLowerCase();
   return (
     <Act
       dossier={dossier}
-      act={isKey(key) ? { replace_key: { who: person.key, key, since } } : undefined}
+      act={isKey(key) ? { replace_key: { who, key, since } } : undefined}
       action="Replace the key"
       signed={() => showInvitation(dossier, { key, name: person.name })}
     >

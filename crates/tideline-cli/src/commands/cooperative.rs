@@ -232,10 +232,10 @@ fn describe_offboarding(outcome: &Offboarded) -> Vec<String> {
             "Not done. It has {} of the two that it takes.",
             count(*signatures, "signature")
         ),
-        (true, false) => "Not done. `tideline offboard --report` says how it stands later.".into(),
-        (true, true) if dossiers.iter().any(|it| !it.other_keys.is_empty()) => {
-            "Done for that key alone. They are still in by others: offboard their card, or each of those.".into()
+        (true, _) if dossiers.iter().any(|it| !it.other_keys.is_empty()) => {
+            "Not done. They are still in by other keys: offboard their card, or each of those.".into()
         }
+        (true, false) => "Not done. `tideline offboard --report` says how it stands later.".into(),
         (true, true) => format!(
             "Done: they are out of {} for good, and {} reported no other. One with no steward is not known \
              here, nor is a grant that has yet to reach one.",

@@ -147,11 +147,13 @@ fn describe_loss(LostDevice { key, dossiers, silent }: &LostDevice) -> Vec<Strin
     let out = count(dossiers.len() - left.len(), "dossier");
     let mut lines =
         vec![format!("The key {key:.12} is reported lost, and is out of {out} for good.")];
-    lines.extend(left.iter().map(|LostFrom { dossier, name, state }| {
+    let open = dossiers.iter().filter(|it| it.state != SeatState::Final || it.caveat.is_some());
+    lines.extend(open.map(|LostFrom { dossier, name, state, caveat }| {
         format!(
-            "In {:?} ({dossier:.12}) it {}.",
+            "In {:?} ({dossier:.12}) it {}.{}",
             name.as_deref().unwrap_or_default(),
-            in_words(*state)
+            in_words(*state),
+            caveat.as_ref().map(|it| format!(" {it}")).unwrap_or_default()
         )
     }));
     if !left.is_empty() {

@@ -66,7 +66,11 @@ pub async fn audit(service: &Service, AuditFilter { who }: AuditFilter) -> Resul
     let (mut seats, held) = (Vec::new(), service.rolls_held().await?);
     let mut rolls =
         Vec::from_iter(held.iter().flat_map(|(&by, all)| all.iter().map(move |it| (by, it))));
-    rolls.sort_by_key(|(by, (_, roll))| (!struck.contains(by), roll.received_at_s));
+    // The last roll of a steward who is removed comes late, from a copy that stops there.
+    rolls.sort_by_key(|&(by, (_, roll))| {
+        let is_member = matches!(roll.seats.get(&Text(by)), Some(Standing::Member(_)));
+        (!struck.contains(&by), is_member, roll.received_at_s)
+    });
     let mut latest = BTreeMap::from_iter(
         rolls.into_iter().map(|(by, (alias, roll))| (alias.clone(), (by, roll))),
     );

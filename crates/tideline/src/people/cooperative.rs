@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_core::{Key, OpId};
-use tideline_node::PeerTicket;
+use tideline_node::{PeerTicket, Summary};
 use utoipa::ToSchema;
 
 use super::strikes::CLERKS_NEEDED;
@@ -24,6 +24,9 @@ pub(crate) struct Cooperative {
     chosen: BTreeSet<Text<Key>>,
     /// The dossiers of which no office is told.
     pub(super) unlisted: BTreeSet<Text<OpId>>,
+    /// Those that she has listed again, and which stay so though they were moved from one that is not.
+    #[serde(default)]
+    listed: BTreeSet<Text<OpId>>,
     /// The offices that have yet to be told that she is their steward no longer.
     #[serde(default)]
     pub(super) untold: BTreeSet<Text<Key>>,
@@ -39,6 +42,18 @@ impl Cooperative {
     /// Those to which she sends rolls.
     pub(super) fn attended(&self) -> impl Iterator<Item = &PeerTicket> {
         self.own_offices().filter(|_| self.is_steward)
+    }
+
+    /// Unlists each dossier that comes, by some of these `moves` from old to new, from one that is unlisted.
+    fn follow(&mut self, moves: &[(OpId, OpId)]) {
+        while let Some(&(_, new)) = moves.iter().find(|it| self.is_to_follow(it)) {
+            self.unlisted.insert(Text(new));
+        }
+    }
+
+    fn is_to_follow(&self, &(old, new): &(OpId, OpId)) -> bool {
+        let is_chosen = self.unlisted.contains(&Text(new)) || self.listed.contains(&Text(new));
+        self.unlisted.contains(&Text(old)) && !is_chosen
     }
 }
 
@@ -127,7 +142,10 @@ pub struct ChangeStewardship {
 
 /// Whether this peer is a steward, and whom it heeds.
 pub async fn stewardship(service: &Service) -> Stewardship {
-    let own = service.affairs.cooperative.get();
+    let mut own = Cooperative::clone(&service.affairs.cooperative.get());
+    if !own.unlisted.is_empty() {
+        own.follow(&moves_among(&service.peer.glance().await.0));
+    }
     Stewardship {
         on: own.is_steward,
         clerks: own.clerks.iter().map(|it| it.0.to_string()).collect(),
@@ -173,7 +191,12 @@ pub async fn change_stewardship(
             );
         }
         for (id, is_listed) in listings {
-            _ = if is_listed { new.unlisted.remove(&id) } else { new.unlisted.insert(id) };
+            let (from, to) = match is_listed {
+                true => (&mut new.unlisted, &mut new.listed),
+                false => (&mut new.listed, &mut new.unlisted),
+            };
+            from.remove(&id);
+            to.insert(id);
         }
         new.is_steward = change.on.unwrap_or(new.is_steward);
         let attended = BTreeSet::from_iter(new.attended().map(|it| Text(it.key())));
@@ -187,7 +210,20 @@ pub async fn change_stewardship(
     Ok(stewardship(service).await)
 }
 
+fn moves_among(summaries: &[Summary]) -> Vec<(OpId, OpId)> {
+    summaries.iter().filter_map(|it| Some((it.moved_from?, it.id))).collect()
+}
+
 impl Service {
+    /// Keeps out of the rolls those of these dossiers that were moved from one that is kept out.
+    pub(super) async fn unlist_moved(&self, summaries: &[Summary]) -> Result<(), Problem> {
+        let (moves, own) = (moves_among(summaries), self.affairs.cooperative.get());
+        if !moves.iter().any(|it| own.is_to_follow(it)) {
+            return Ok(());
+        }
+        self.affairs.cooperative.revise(move |own| own.follow(&moves)).await
+    }
+
     pub(super) fn is_office(&self, key: Key) -> bool {
         self.affairs.cooperative.get().offices.iter().any(|it| it.0.key() == key)
     }

@@ -175,9 +175,9 @@ impl Service {
     ) -> BTreeSet<Key> {
         let (mut unfit, summaries) = (self.struck_keys(), self.peer.summaries_at_hand());
         for keys in people {
-            let kept = summaries
-                .iter()
-                .filter(|it| it.complete && keys.iter().any(|&key| it.is_member(key)));
+            // The copy of someone who is removed stops there, perhaps halfway through one person's keys.
+            let current = summaries.iter().filter(|it| it.complete && it.role.is_some());
+            let kept = current.filter(|it| keys.iter().any(|&key| it.is_member(key)));
             for summary in kept {
                 unfit.extend(
                     keys.iter().filter(|&&key| summary.names(key) && !summary.is_member(key)),

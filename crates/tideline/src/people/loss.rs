@@ -17,6 +17,7 @@ use super::{
     device_phrase::DevicePhrase,
     enquiries::Question,
     rolls::SeatState,
+    steward::Hitch,
     strikes::{Strike, Strikes, Told},
 };
 use crate::{Kind, Problem, Service, kept::Text, sealing::RecoveryPhrase};
@@ -30,6 +31,11 @@ const STEWARDS_PATIENCE: Duration = Duration::from_secs(8);
 const REVIEW: Duration = Duration::from_millis(250);
 /// How often someone who has yet to be told, and who is not at hand, is dialled.
 const RETRY: Duration = Duration::from_secs(30);
+
+const UNHEARD: &str = "No colleague or hub answered, and a removal now would exclude any work of that \
+    computer that only they have. A running Tideline removes it once it has heard them. If that cannot \
+    wait, remove that key yourself.";
+const UNSENT: &str = "Its removal is only on this computer, so colleagues still send it new text. Sync soon.";
 
 /// Which device is lost.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -62,9 +68,11 @@ pub struct LostFrom {
     pub name: Option<String>,
     /// By this computer's copy.
     pub state: SeatState,
+    /// What the user has yet to see to there, in sentences.
+    pub caveat: Option<String>,
 }
 
-/// Strikes a device. It is revoked at once where the user is an admin, and by stewards elsewhere.
+/// Strikes a device. It is revoked where the user is an admin, once a colleague or a hub has been heard, and by stewards elsewhere.
 pub async fn lose_device(service: &Service, request: LoseDevice) -> Result<LostDevice, Problem> {
     let strike = service.strike_of(&request)?;
     let key = strike.key();
@@ -88,7 +96,7 @@ pub async fn lose_device(service: &Service, request: LoseDevice) -> Result<LostD
         .values_mut()
         .for_each(|it| it.peer.addresses.extend(service.peer.addresses_of(it.key())));
     service.reach_for_peers(&Vec::from_iter(tickets.values())).await?;
-    service.revoke_wherever_admin(key).await;
+    let hitches = service.revoke_wherever_admin(key).await;
 
     let tickets = service.peers_to_tell();
     let answers = service.tell_of_losses(tickets.values().cloned().collect()).await;
@@ -117,7 +125,12 @@ pub async fn lose_device(service: &Service, request: LoseDevice) -> Result<LostD
     for summary in named {
         let read = move |open: &mut OpenDossier| SeatState::of(&open.dossier().now(), key);
         let state = service.peer.with(summary.id, read).await.unwrap_or(SeatState::Unheard);
-        dossiers.push(LostFrom { dossier: summary.id.to_string(), name: summary.title, state });
+        let caveat = match hitches.get(&summary.id) {
+            Some(Hitch::Unheard) if state != SeatState::Final => Some(UNHEARD.into()),
+            Some(Hitch::Unsent) if state != SeatState::Member => Some(UNSENT.into()),
+            _ => None,
+        };
+        dossiers.push(LostFrom { dossier: summary.id.to_string(), name: summary.title, state, caveat });
     }
     let own = service.own_devices();
     let silent = service

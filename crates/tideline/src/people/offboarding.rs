@@ -45,8 +45,8 @@ pub struct Offboarded {
     pub signatures: usize,
     /// Whether every key is validly struck. No office reports on one before that.
     pub is_struck: bool,
-    /// Whether every state is final, no office is silent, no steward is awaited, and for a card no other key
-    /// of hers is left.
+    /// Whether every state is final, no office is silent, no steward is awaited, and no other key of hers
+    /// is left.
     pub done: bool,
     /// The offices that did not answer, that do not heed the strike, or that were restored and may lack rolls.
     pub silent: Vec<String>,
@@ -113,18 +113,17 @@ pub async fn offboard(
     loop {
         let (dossiers, whole, stewards) =
             service.gather_reports(&mut offices, keys, is_struck).await;
-        let is_out = |it: &Receipt| {
-            it.state == SeatState::Final && (leaver.card.is_none() || it.other_keys.is_empty())
-        };
+        let is_out = |it: &Receipt| it.state == SeatState::Final;
         let silent = Vec::from_iter(all.difference(&whole).map(Key::to_string));
         let is_all_out = dossiers.iter().all(is_out) && stewards.awaited.is_empty();
         if is_all_out && !dossiers.is_empty() || Instant::now() >= until {
             let has_word = !dossiers.is_empty() || !stewards.heard.is_empty();
+            let has_no_other = dossiers.iter().all(|it| it.other_keys.is_empty());
             return Ok(Offboarded {
                 fingerprint: leaver.fingerprint(),
                 signatures,
                 is_struck,
-                done: is_struck && is_all_out && has_word && silent.is_empty(),
+                done: is_struck && is_all_out && has_no_other && has_word && silent.is_empty(),
                 silent,
                 stewards_heard: stewards.heard.len(),
                 stewards_awaited: stewards.awaited.into_iter().collect(),

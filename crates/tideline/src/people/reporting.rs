@@ -98,9 +98,10 @@ impl Service {
             let before = self.affairs.strikes.get().read.get(&key).cloned().unwrap_or_default();
             let question = Question::Struck { read: before.clone(), waits };
             let Struck { strikes, read, has_more } = self.ask_once(office, &question, true).await?;
-            // Any key may be on a card that the user is about to let in.
+            // None is read twice. Any key may be on a card that the user is about to let in, and any signer
+            // a clerk in the file that she is about to load.
             let keep = async {
-                self.keep_strikes(strikes, |_| true).await?;
+                self.keep_genuine_strikes(strikes).await?;
                 let read = read.clone();
                 self.affairs
                     .strikes
@@ -137,6 +138,7 @@ impl Service {
         loop {
             let read = self.affairs.strikes.get().read.get(&Text(office.key())).cloned();
             let ((summaries, unreadable), struck) = (self.peer.glance().await, self.struck_keys());
+            self.unlist_moved(&summaries).await.map_err(|_| Error::Interrupted)?;
             let untold = struck
                 .iter()
                 .filter(|&&key| !told.contains(&key) && summaries.iter().any(|it| it.names(key)));

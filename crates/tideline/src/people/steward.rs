@@ -35,6 +35,8 @@ const WITNESSES: usize = 4;
 const STRAGGLERS: Duration = Duration::from_secs(2);
 /// How long an attempt may keep other dossiers waiting. It goes on without its turn.
 const TURN: Duration = Duration::from_secs(2);
+/// How long a user's request waits for anyone to be heard after that.
+const USERS_PATIENCE: Duration = Duration::from_secs(20);
 /// How often it is checked whether a colleague has come.
 const REVIEW: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
@@ -49,7 +51,18 @@ struct Company {
     witnesses: Vec<Key>,
     /// Those keys, which may hold work too, but whose word is not enough.
     kin: Vec<Key>,
+    /// Whether it has other people at all, heard of or not.
+    has_colleagues: bool,
     seniors: u32,
+}
+
+/// Why a removal that the user has asked for is not yet all that it should be.
+#[derive(Clone, Copy)]
+pub(super) enum Hitch {
+    /// Nobody was heard, so it is not signed.
+    Unheard,
+    /// It is signed, and nobody else is known to have it.
+    Unsent,
 }
 
 impl Service {
@@ -111,7 +124,7 @@ impl Service {
                 let turn = turns.acquire().await;
                 let company = self.company_of(id).await.map_err(|_| Company::default())?;
                 drop(turn);
-                if !self.has_heard(id, &company, turns).await {
+                if !self.has_heard(id, &company, turns, Duration::MAX).await {
                     return Err(company);
                 }
                 sleep(SENIORS_TURNS.min(SENIORS_TURN * company.seniors)).await;
@@ -155,22 +168,23 @@ impl Service {
             let seniors =
                 others.iter().filter(|&&it| rank(it).is_some_and(|it| Some(it) < rank(me)));
             let seniors = seniors.count() as u32;
+            let has_colleagues = others.iter().any(|it| !kin.contains(it));
             let seen = others.into_iter().filter(|&it| view.has_signed(it) || peer.can_find(it));
             let (kin, witnesses) = seen.partition(|it| kin.contains(it));
-            Company { witnesses, kin, seniors }
+            Company { witnesses, kin, has_colleagues, seniors }
         };
         Ok(self.peer.with(id, look).await?)
     }
 
     /// Syncs with some colleagues and the hubs. Says whether any was heard out, or there is none to hear.
-    async fn has_heard(&self, id: OpId, company: &Company, turns: &Semaphore) -> bool {
+    async fn has_heard(&self, id: OpId, company: &Company, turns: &Semaphore, patience: Duration) -> bool {
         let mut turn = turns.acquire().await.ok();
         let mut hearing = std::pin::pin!(self.hear(id, company));
         if let Ok(is_heard) = timeout(TURN, &mut hearing).await {
             return is_heard;
         }
         turn.take();
-        hearing.await
+        timeout(patience, hearing).await.unwrap_or(false)
     }
 
     async fn hear(&self, id: OpId, Company { witnesses, kin, .. }: &Company) -> bool {
@@ -206,22 +220,36 @@ impl Service {
         is_heard
     }
 
-    /// Revokes a key at the user's word, wherever she is an admin. Whoever is at hand is asked for its work first.
-    pub(super) async fn revoke_wherever_admin(&self, key: Key) {
+    /// Revokes a key at the user's word wherever she is an admin, after hearing as a steward does, and passes that on.
+    pub(super) async fn revoke_wherever_admin(&self, key: Key) -> BTreeMap<OpId, Hitch> {
         let turns = Semaphore::new(AT_ONCE);
         let revoke = async |id: OpId| {
-            let _turn = turns.acquire().await;
-            if let Ok(company) = self.company_of(id).await {
-                _ = timeout(TURN, self.hear(id, &company)).await;
+            let turn = turns.acquire().await;
+            let company = self.company_of(id).await.ok()?;
+            drop(turn);
+            let hear = || self.has_heard(id, &company, &turns, USERS_PATIENCE);
+            // A lost computer that is connected has brought its own work, and is reading.
+            if !hear().await && !self.peer.is_connected(key) {
+                return Some((id, Hitch::Unheard));
             }
+            let turn = turns.acquire().await;
             // Her answer says where the key still is.
-            _ = self.revoke_struck(&id.to_string(), vec![key]).await;
+            self.revoke_struck(&id.to_string(), vec![key]).await.ok()?;
+            drop(turn);
+            let can_tell = !company.witnesses.is_empty() || !self.peer.visited_hubs(id).is_empty();
+            let is_sent = hear().await && (can_tell || !company.has_colleagues);
+            (!is_sent).then_some((id, Hitch::Unsent))
         };
-        let summaries = self.peer.glance().await.0;
-        // As with any removal that she asks for, a restored copy need not have heard anyone.
-        let due = summaries
-            .iter()
-            .filter(|it| it.role == Some(Role::Admin) && it.footholds().contains(&key));
-        join_all(Vec::from_iter(due.map(|it| it.id)).into_iter().map(revoke)).await;
+        let mut due = self.peer.glance().await.0;
+        // As with any removal that she asks for, a restored copy need not have heard two members.
+        due.retain(|it| it.role == Some(Role::Admin) && it.footholds().contains(&key));
+        if !due.is_empty() {
+            let members = BTreeSet::from_iter(due.iter().flat_map(|it| it.members.iter().copied()));
+            let addresses = members.into_iter().flat_map(|it| self.peer.addresses_of(it));
+            // If this fails, nobody is heard.
+            _ = self.reach_for(&Vec::from_iter(addresses)).await;
+        }
+        let ids = Vec::from_iter(due.iter().map(|it| it.id));
+        join_all(ids.into_iter().map(revoke)).await.into_iter().flatten().collect()
     }
 }

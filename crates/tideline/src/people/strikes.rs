@@ -167,13 +167,21 @@ impl Service {
         mut strikes: Vec<Strike>,
         is_known: impl Fn(Key) -> bool,
     ) -> Result<(), Problem> {
-        let (clerks, held) = (self.clerks(), self.affairs.strikes.get());
+        let clerks = self.clerks();
+        strikes.truncate(STRIKES_AT_ONCE);
+        strikes.retain(|it| match it.is_by_itself() {
+            true => is_known(it.key()),
+            false => clerks.contains(&it.by()),
+        });
+        self.keep_genuine_strikes(strikes).await
+    }
+
+    /// Keeps those that are genuine, whoever signed them. Whose signature counts is decided when it is used.
+    pub(super) async fn keep_genuine_strikes(&self, mut strikes: Vec<Strike>) -> Result<(), Problem> {
+        let held = self.affairs.strikes.get();
         let held = BTreeSet::from_iter(held.all().iter().map(|it| (it.key(), it.by())));
         strikes.truncate(STRIKES_AT_ONCE);
-        strikes.retain(|it| {
-            !held.contains(&(it.key(), it.by()))
-                && if it.is_by_itself() { is_known(it.key()) } else { clerks.contains(&it.by()) }
-        });
+        strikes.retain(|it| !held.contains(&(it.key(), it.by())));
         if strikes.is_empty() {
             return Ok(());
         }

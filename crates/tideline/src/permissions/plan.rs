@@ -21,7 +21,7 @@ use super::{
     readmission::Readmission,
     remedies::{Unnamed, plan_dropping_unnamed},
     replacement::{
-        key_replaced_by, last_role, names_after_replacing, replacement_in, require_known_owner,
+        key_replaced_by, last_role, names_after_replacing, replaced_along, replacement_in, require_known_owner,
         require_same_person, with_replacement,
     },
     unordered::UnorderedAct,
@@ -553,7 +553,8 @@ impl<'a> Plan<'a> {
         // The first trustee's step has moved the name to the new key.
         let old = if named == new { key_replaced_by(&view, new)? } else { named };
         let roster = view.roster();
-        if old == self.me() {
+        let others = replaced_along(&view, old, new);
+        if old == self.me() || others.contains(&self.me()) {
             let cause = "you cannot replace your own key";
             return Err(Kind::Invalid.because(cause, "another admin can do it for you"));
         }
@@ -599,6 +600,12 @@ impl<'a> Plan<'a> {
             let cause = format!("{} has a higher role already", Person::of(&view, new));
             return Err(Kind::Conflict.because(cause, "check the new key"));
         }
+        if lookup::is_whole_key(who) && others.iter().any(|&it| roster.role(it).is_some()) {
+            return Err(Kind::Conflict.because(
+                format!("{} has other computers here, on the same card", Person::of(&view, old)),
+                "give their name to replace them all, or give one of those as the new key",
+            ));
+        }
         let grant = self.add(|view, me| view.plan_successor(me, old, new, role))?;
         let revocation = self.revoke(old, since)?;
         if is_trustee {
@@ -606,6 +613,6 @@ impl<'a> Plan<'a> {
             self.upholds.extend([grant, revocation]);
             self.add_vote(|voter| voter.propose(&trustees, Some(quorum)))?;
         }
-        Ok(())
+        self.revoke_others(&others, since)
     }
 }

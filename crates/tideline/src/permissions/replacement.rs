@@ -93,8 +93,15 @@ pub(crate) fn names_after_replacing(view: &View, old: Key, new: Key) -> BTreeMap
     if view.person_name(new).is_some_and(|it| it.to_lowercase() != name.to_lowercase()) {
         return BTreeMap::new();
     }
-    let former = former_name(view, old).map(|former| (old, former));
-    former.into_iter().chain([(new, name.into())]).collect()
+    let replaced = [old].into_iter().chain(replaced_along(view, old, new));
+    let former = replaced.filter_map(|key| Some((key, former_name(view, key)?)));
+    former.chain([(new, name.into())]).collect()
+}
+
+/// The other keys on the card of `old`, unless `new` is one of them. They would pass for a second person of her name.
+pub(crate) fn replaced_along(view: &View, old: Key, new: Key) -> Vec<Key> {
+    let hers = view.keys_of(old);
+    Vec::from_iter(hers.iter().copied().filter(|&it| it != old && !hers.contains(&new)))
 }
 
 /// What an old key is called, once the name that `who` has is given to its replacement.
