@@ -759,3 +759,6 @@ The other test reads a change that could not be placed from `unsuggested` as wel
 | `tips_take_under_ten_bytes_for_each_author_each_way` | It is back, with its old bound on the whole message, and is expected to fail | The looser test stays beside it. One byte for each pin would pass, and let a twin through once in 256. |
 | `all_the_joins_of_hundreds_of_grants_together_are_brief` | New. It holds the sum of the joins to the old 40,000 steps, and is expected to fail. | The limit on one join stays. |
 | `wrong/word_import_raises_the_digits_of_a_tracked_footnote` | It looks for the footnote's words in a suggestion, where it looked in a comment | Yes. A tracked change now comes in as a suggestion, so the story failed even without its trigger. |
+## A backup needs a phrase that is written down
+
+`web/tests/backup.test.ts` seals through the API, and now also says that the phrase is written down, as the editor's own dialog does. A backup is refused until then. No check was changed.

@@ -1,4 +1,4 @@
-# An office's audit believes the roll of a removed steward (open)
+# An office's audit believes the roll of a removed steward
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `audit` (`crates/tideline/src/people/audit.rs`) takes each dossier's roll that was received last, unless its sender is struck. `roll_if_changed` (`reporting.rs`) has a steward who has lost her seat send one more, from a copy that stops at her removal.
 
-**Open.**
+**Fix.** A roll that does not list its own sender as a member is used only where there is no other.
 
-**Test.** The story `wrong/audit_believes_a_removed_stewards_roll` is expected to fail.
+**Cost.** If the other stewards are all away, the audit shows their older roll, with its age.
+
+**Test.** The story `wrong/audit_believes_a_removed_stewards_roll`. It failed before.

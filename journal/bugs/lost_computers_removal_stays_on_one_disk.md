@@ -1,4 +1,4 @@
-# A lost computer's removal stays on one disk (open)
+# A lost computer's removal stays on one disk
 
 **Found by** an independent tester of the core, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `revoke_wherever_admin` (`tideline/src/people/steward.rs`) visits the hubs only before it signs. `lose_device` then tells only admins and offices, and only while the key has a foothold. `LostDevice` has nothing like the warning of `revoke`, that a removal is only on this computer.
 
-**Open.** It is not fixed.
+**Fix.** After signing, the command syncs with colleagues and hubs again. If none took the removal, its answer says for that dossier that it is only on this computer.
 
-**Test.** The story `access/lost_computers_removal_stays_on_one_disk` is expected to fail.
+**Cost.** A second round of syncs in each dossier where it signs. The API's `LostFrom` has a `caveat`.
+
+**Test.** The story `access/lost_computers_removal_stays_on_one_disk`. It failed before.

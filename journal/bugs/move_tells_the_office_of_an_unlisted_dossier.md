@@ -1,4 +1,4 @@
-# A move tells the office who is in an unlisted dossier (open)
+# A move tells the office who is in an unlisted dossier
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `is_unlisted` (`crates/tideline/src/people/reporting.rs`) looks only for the dossier's own id, and a move makes a new one. It does not follow `moved_from`.
 
-**Open.**
+**Fix.** Before any roll is made, each dossier that was moved from an unlisted one is recorded as unlisted too, unless the steward has run `--listed` for it. `steward --status` shows it.
 
-**Test.** The story `access/move_tells_the_office_of_an_unlisted_dossier` is expected to fail.
+**Cost.** The record `cooperative` has another list. Someone who knows an unlisted dossier's id can keep a new one out of her rolls by calling it a move.
+
+**Test.** The story `access/move_tells_the_office_of_an_unlisted_dossier`. It failed before.

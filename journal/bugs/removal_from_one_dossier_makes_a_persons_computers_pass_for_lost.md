@@ -1,4 +1,4 @@
-# A removal from one dossier makes a person's computers pass for lost (open)
+# A removal from one dossier makes a person's computers pass for lost
 
 **Found by** an independent tester of the core, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `unfit_keys` (`tideline/src/people/devices.rs`) takes a key for lost if some copy has removed it and kept another key of the card. A removed computer is sent the removals only up to its own, so its copy shows the later keys of the same act as members for good.
 
-**Open.** It is not fixed.
+**Fix.** Only copies of which this computer is still a member are asked.
 
-**Test.** The story `wrong/removal_from_one_dossier_makes_a_persons_computers_pass_for_lost` is expected to fail.
+**Cost.** None seen.
+
+**Test.** The story `wrong/removal_from_one_dossier_makes_a_persons_computers_pass_for_lost`. It failed before.

@@ -1,4 +1,4 @@
-# A steward never reads again a strike by a new clerk (open)
+# A steward never reads again a strike by a new clerk
 
 **Found by** an independent tester of the core, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `read_strikes` (`tideline/src/people/reporting.rs`) saves the office's cursor even where `keep_strikes` has dropped signatures by someone who is no clerk here. `change_stewardship` does not put the cursors back when the clerks change. The steward also answers for strikes that she has not kept.
 
-**Open.** It is not fixed.
+**Fix.** A steward keeps every genuine signature that her office lists. Whose signature counts is decided when it is used, so loading the new file is enough.
 
-**Test.** The story `access/steward_never_reads_again_a_strike_by_a_new_clerk` is expected to fail.
+**Cost.** An office that she has chosen can make her keep signatures by anyone, as it already could with keys that strike themselves.
+
+**Test.** The story `access/steward_never_reads_again_a_strike_by_a_new_clerk`. It failed before.

@@ -17,6 +17,7 @@ test("a backup shows its age and its failures, and a new computer restores it", 
   const section = page.getByRole("region", { name: "Backup" });
   await expect(section).toContainText("first set a passphrase");
   const { phrase } = await ann.ask("seal", { passphrase: PASSPHRASE });
+  await ann.ask("seal/assure", "phrase_is_written");
 
   await press(page, "Choose a folder…");
   await page.getByLabel("Folder").first().fill(office.folder);

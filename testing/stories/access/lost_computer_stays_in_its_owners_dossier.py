@@ -1,7 +1,7 @@
 """Dee is the admin of a dossier, by her first computer, which is running. Her third is stolen, and she reports it lost from her second.
 Her first computer is told, and only shows an alert. The thief goes on receiving what she writes.
 
-Promises: the guide, `device lost` "on another of their computers": "The key is removed at once wherever the owner is an admin".
+Promises: the guide, `device lost` "on another of their computers": "The key is removed wherever the owner is an admin".
 RULE.md: the steward's removal is also "done for a device that she has herself reported lost".
 Right result: her first computer removes the key, as it does if she reports the loss there.
 """

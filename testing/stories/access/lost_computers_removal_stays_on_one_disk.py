@@ -2,12 +2,8 @@
 the key "is out of 1 dossier for good", and says nothing more. It has not left the removal at the hub. So Ben, who syncs afterwards,
 seals his new text for the thief, who collects it.
 
-Promises: the guide: "The key is removed at once wherever the owner is an admin". 15, 20. `revoke` warns that a removal "is only on this computer".
+Promises: the guide: "The key is removed wherever the owner is an admin". `revoke` warns that a removal "is only on this computer".
 Right result: the removal is at the hub when the command ends, as it is after the `sync` of the control. If it cannot be left, the command says so.
-Cause: tideline `revoke_wherever_admin` visits the hubs only before it signs, and `LostDevice` has no word for a removal that nobody else holds.
-
-Fails with: the thief reads what Ben wrote after the key was called out for good
-Known issue: A lost computer's removal is not sent
 """
 from collections.abc import Iterator
 

@@ -2,9 +2,6 @@
 sends the office the roll of the new dossier, which has the same name and people. Neither the move nor its preview says so.
 
 Right: "`steward --unlisted DOSSIER` keeps a dossier out of the rolls, and so out of all reports". With CONTROL=1 she does not move it.
-
-Fails with: the office lists who is in the unlisted dossier
-Known issue: An unlisted dossier that moves
 """
 
 import json

@@ -2,7 +2,7 @@
 the second lost there, which signs no removal, since that laptop has yet to hear from colleagues. She writes a new passage and syncs with Ben.
 He has heard of no removal, and sends the passage to the thief.
 
-Right: "the key is removed at once wherever the owner is an admin", and after a restore "you can write and remove people at once".
+Right: "the key is removed wherever the owner is an admin", and after a restore "you can write and remove people at once".
 With CONTROL=1 her first laptop is the original.
 """
 

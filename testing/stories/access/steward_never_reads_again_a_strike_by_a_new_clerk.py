@@ -2,12 +2,8 @@
 before she loads the new file herself, and so drops Cy's signature. She never reads it again, whoever restarts or signs again.
 She has no alert, and Dee stays a member and reads on. The report says `unheard` for good.
 
-Promises: PROMISES.md 43: "A steward who is online removes every struck key". RULE.md: struck "by two clerks whom she has chosen to heed".
+Promises: "A steward who is online removes every struck key". RULE.md: struck "by two clerks whom she has chosen to heed".
 Right result: Ann removes Dee once she has loaded the file, as she does if she loads it first.
-Cause: tideline `read_strikes` moves its cursor past the signatures that `keep_strikes` has dropped, and `change_stewardship` does not put it back.
-
-Fails with: the steward heeds both clerks, and leaves the leaver in
-Known issue: A strike by a new clerk
 """
 from collections.abc import Iterator
 

@@ -3,9 +3,6 @@ that the linking drew and threw away, so when that computer dies, none of the ph
 
 Right: a home whose phrase nobody has seen is refused a backup, as one with no phrase is. With CONTROL=1 she links with no passphrase, is
 refused, and follows the advice to run `tideline seal`.
-
-Fails with: no phrase that she was shown restores it
-Known issue: The backup of a linked computer
 """
 
 import re

@@ -5,10 +5,6 @@ with no preview and no warning. The brief is excluded on every computer.
 Promises: RULE.md, The steward: for "a device that she has herself reported lost", her peer first "finishes a sync with an unstruck member who is
 another person, or collects a whole mailbox", since a stale removal "would exclude work". "Until then it only alerts."
 Right result: the brief counts, and the key is removed once the laptop has heard the hub.
-Cause: tideline `revoke_wherever_admin` gives `hear` two seconds, and ignores its answer.
-
-Fails with: the brief that Ben had read is excluded
-Known issue: Reporting a computer lost can exclude its work
 """
 from collections.abc import Iterator
 

@@ -3,9 +3,6 @@ Then Ben's laptop starts, learns that he is out, and sends the office a last rol
 the roll that came last. From then on it says that Cy is in the dossier and that Dee is not, though Ann is online.
 
 Right: the audit "lists who is in which dossier". With CONTROL=1 Ann only demotes Ben, so his copy goes on.
-
-Fails with: the audit leaves out Dee
-Known issue: An audit after a steward is removed
 """
 
 import json

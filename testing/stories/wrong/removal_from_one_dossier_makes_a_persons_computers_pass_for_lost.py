@@ -2,12 +2,8 @@
 So her desktop sees the laptop's key removed and the third kept, and concludes that the laptop is lost. It lists it so, stops taking
 Dee's new dossiers from it, and leaves it out of those that she starts. Nothing was lost, and nothing undoes this.
 
-Promises: the guide: "Your dossiers then follow, and so do later ones". PROMISES.md 42.
+Promises: the guide: "Your dossiers then follow, and so do later ones".
 Right result: her computers go on as before in her other dossiers, as they do if she is only demoted.
-Cause: tideline `unfit_keys` takes a key for lost if a copy has removed it and kept another of the card, even a copy that stops at the user's own removal.
-
-Fails with: her desktop takes her laptop for lost
-Known issue: Computers that pass for lost
 """
 from collections.abc import Iterator
 

@@ -2,12 +2,8 @@
 the other two in under that name. So the dossier has two people called Dee, each flagged as a possible impostor, and when Ben runs the same
 command, as a trustee should, it is refused.
 
-Promises: CLI.md: "With a card, a name means all the person's keys", and "`replace-key` [is] run once by each trustee, with the same arguments". 83.
+Promises: CLI.md: "With a card, a name means all the person's keys", and "`replace-key` [is] run once by each trustee, with the same arguments".
 Right result: Ben's command votes, and there is one Dee, as there is if she had no card.
-Cause: tideline `permissions/replacement.rs` removes and renames only the chief key, and the new key is on no card.
-
-Fails with: there are two people called Dee
-Known issue: Replacing a key that is on a card
 """
 from collections.abc import Iterator
 

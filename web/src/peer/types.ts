@@ -4000,6 +4000,8 @@ export interface components {
         };
         /** @description Where a lost key stands in one dossier. */
         LostFrom: {
+            /** @description What the user has yet to see to there, in sentences. */
+            caveat?: string | null;
             /** @description Its id. */
             dossier: string;
             /** @description Its name. */
@@ -4366,8 +4368,8 @@ export interface components {
         /** @description Where someone's removal stands. */
         Offboarded: {
             /**
-             * @description Whether every state is final, no office is silent, no steward is awaited, and for a card no other key
-             *     of hers is left.
+             * @description Whether every state is final, no office is silent, no steward is awaited, and no other key of hers
+             *     is left.
              */
             done: boolean;
             /** @description Each key in each dossier that an office or this computer knows of. */

@@ -63,7 +63,7 @@ export function BackupSection() {
           <p class="soft">
             There is none, so work that no colleague has yet would be lost with this computer.{" "}
             {!backup.has_phrase &&
-              "A backup is opened by your recovery phrase, so first set a passphrase or use the keychain."}
+              "A backup is opened by your recovery phrase, so first set a passphrase or use the keychain, and write its phrase down."}
           </p>
           {backup.has_phrase && choose("Choose a folder")}
         </>

@@ -166,6 +166,23 @@ fn a_lost_laptop_is_removed_by_a_steward_and_the_desktops_offline_work_counts() 
 }
 
 #[test]
+fn a_new_key_takes_the_place_of_a_whole_card_or_is_on_it() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, new) = (founder(&sandbox)?, Laptop::new(&sandbox, "New")?);
+    let dee = Carded::let_in(&sandbox, &ann, "Dee", "admin")?;
+    let one_key = format!("replace-key d {} {} --yes", dee.keys[0], new.key);
+    assert!(refusal(&ann, &one_key)?.contains("other computers"));
+    ann.run(&format!("replace-key d {} {} --yes", dee.keys[0], dee.keys[1]))?;
+    assert_eq!(dee.standings(&ann)?, ["final", "admin", "editor"]);
+    ann.run(&format!("replace-key d Dee {} --yes", new.key))?;
+    assert_eq!(dee.standings(&ann)?, ["final"; 3]);
+    assert_eq!(standing(&ann, &new)?, "admin");
+    ann.run("revoke d Dee --yes")?;
+    assert_eq!(ann.json("members d")?["members"], json!({ &ann.key: "admin" }));
+    Ok(())
+}
+
+#[test]
 fn a_card_that_leaves_out_a_members_other_keys_is_refused() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;

@@ -261,6 +261,55 @@ fn a_report_awaits_a_steward_who_was_away_when_the_leaver_was_let_in() -> Result
 }
 
 #[test]
+fn a_restored_steward_with_a_dossier_to_herself_is_not_awaited_for_ever() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (mut ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let bureau = Bureau::open(&sandbox, &[&ann])?;
+    let backup = sandbox.path().join("backup");
+    copy_folder(ann.home(), &backup)?;
+    copy_folder(&backup, ann.home())?;
+    ann.up_with(|it| it)?;
+    bureau.await_seats(1)?;
+    for clerk in &bureau.clerks[..2] {
+        clerk.run(&format!("offboard {} --yes", dee.key))?;
+    }
+    await_fact("her answer", || Ok(bureau.report(&dee.key)?["done"] == true))
+}
+
+#[test]
+fn a_signature_reaches_an_office_that_has_just_been_killed_and_started_again() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let (ann, dee) = (founder(&sandbox)?, Laptop::new(&sandbox, "Dee")?);
+    let mut bureau = Bureau::open(&sandbox, &[&ann])?;
+    bureau.clerks[2].run("steward --off")?;
+    bureau.clerks[2].up_with(|it| it)?;
+    await_fact("a line to the office", || Ok(bureau.report(&dee.key)?["silent"] == json!([])))?;
+    drop(bureau.office.take_process());
+    bureau.start_office()?;
+    assert_eq!(bureau.clerks[2].json(&format!("offboard {}", dee.key))?["silent"], json!([]));
+    Ok(())
+}
+
+#[test]
+fn a_report_on_one_key_is_not_done_while_its_owner_is_in_by_others() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let mut ann = founder(&sandbox)?;
+    let dee = Carded::let_in(&sandbox, &ann, "Dee", "editor")?;
+    let bureau = Bureau::open(&sandbox, &[&ann])?;
+    ann.up_with(|it| it)?;
+    bureau.await_seats(4)?;
+    for clerk in &bureau.clerks[..2] {
+        clerk.run(&format!("offboard {} --yes", dee.laptop.key))?;
+    }
+    await_fact("Ann's answer", || {
+        let report = bureau.report(&dee.laptop.key)?;
+        Ok(awaited(&report).is_empty() && states(&report) == ["final"])
+    })?;
+    assert_eq!(bureau.report(&dee.laptop.key)?["done"], false);
+    Ok(())
+}
+
+#[test]
 fn a_card_that_only_a_struck_key_vouches_for_is_refused() -> Result<()> {
     let sandbox = Sandbox::new()?;
     let ann = founder(&sandbox)?;

@@ -125,7 +125,7 @@ pub struct BackUpTo {
 pub async fn status(service: &Service) -> Result<Backup, Problem> {
     let home = Home::clone(service.home());
     let read = move || {
-        Ok((home.has_lasting_phrase()?, load::<Settings>(&home.records(), record::BACKUP)?))
+        Ok((has_written_phrase(&home)?, load::<Settings>(&home.records(), record::BACKUP)?))
     };
     let (has_phrase, settings) = blocking(read).await?;
     let Some(settings) = settings else { return Ok(Backup { has_phrase, ..Backup::default() }) };
@@ -175,9 +175,14 @@ pub async fn back_up_to(
     status(service).await
 }
 
+/// A phrase that is on no paper, such as the one that linking draws, would open the backup for nobody.
+fn has_written_phrase(home: &Home) -> Result<bool, Problem> {
+    Ok(home.has_lasting_phrase()? && !home.records().contains(record::PHRASE_UNWRITTEN)?)
+}
+
 fn choose(home: &Home, chosen: PathBuf) -> Result<(), Problem> {
-    if !home.has_lasting_phrase()? {
-        let cause = "a backup is opened by the recovery phrase, and this home has none yet";
+    if !has_written_phrase(home)? {
+        let cause = "a backup is opened by the recovery phrase, and none has been written down for this home";
         return Err(Kind::Conflict.because(cause, "`tideline seal` gives it one"));
     } else if !chosen.is_absolute() || !chosen.is_dir() {
         let cause = format!("there is no folder {}", chosen.display());

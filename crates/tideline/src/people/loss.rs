@@ -35,7 +35,8 @@ const RETRY: Duration = Duration::from_secs(30);
 const UNHEARD: &str = "No colleague or hub answered, and a removal now would exclude any work of that \
     computer that only they have. A running Tideline removes it once it has heard them. If that cannot \
     wait, remove that key yourself.";
-const UNSENT: &str = "Its removal is only on this computer, so colleagues still send it new text. Sync soon.";
+const UNSENT: &str =
+    "Its removal is only on this computer, so colleagues still send it new text. Sync soon.";
 
 /// Which device is lost.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -130,7 +131,12 @@ pub async fn lose_device(service: &Service, request: LoseDevice) -> Result<LostD
             Some(Hitch::Unsent) if state != SeatState::Member => Some(UNSENT.into()),
             _ => None,
         };
-        dossiers.push(LostFrom { dossier: summary.id.to_string(), name: summary.title, state, caveat });
+        dossiers.push(LostFrom {
+            dossier: summary.id.to_string(),
+            name: summary.title,
+            state,
+            caveat,
+        });
     }
     let own = service.own_devices();
     let silent = service

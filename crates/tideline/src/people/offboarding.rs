@@ -18,9 +18,10 @@ use super::{
 };
 use crate::{Kind, Problem, Service, kept::Text, permissions::admission::Entrant};
 
-/// How many offices are asked at once, and how long each is given.
+/// How many offices are asked at once.
 const AT_ONCE: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long each is given. It takes about five seconds to find that the line to one which has restarted is dead.
+const PATIENCE: Duration = Duration::from_secs(10);
 /// How long the deciding signature waits for the stewards who are online.
 const STEWARDS_PATIENCE: Duration = Duration::from_secs(5);
 const REVIEW: Duration = Duration::from_millis(250);

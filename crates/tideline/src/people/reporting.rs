@@ -204,7 +204,15 @@ impl Service {
         let is_hers = summary.role == Some(Role::Admin) || known.is_some() && !summary.complete;
         !is_hers
             || self.is_unlisted(summary.id)
-            || summary.is_sound() && known == Some(&roll_due(summary, struck).1)
+            || (summary.is_sound() || self.is_solitary(summary))
+                && known == Some(&roll_due(summary, struck).1)
+    }
+
+    /// Whether a whole copy has no colleague and no hub. If it was restored, it would wait for ever to hear one.
+    fn is_solitary(&self, summary: &Summary) -> bool {
+        let own = self.own_card().map_or_else(|| vec![self.peer.key()], |it| it.keys().to_vec());
+        let is_alone = summary.hubs.is_empty() && summary.members.iter().all(|it| own.contains(it));
+        summary.complete && !summary.damaged && is_alone
     }
 
     fn is_unlisted(&self, id: OpId) -> bool {

@@ -177,7 +177,13 @@ impl Service {
     }
 
     /// Syncs with some colleagues and the hubs. Says whether any was heard out, or there is none to hear.
-    async fn has_heard(&self, id: OpId, company: &Company, turns: &Semaphore, patience: Duration) -> bool {
+    async fn has_heard(
+        &self,
+        id: OpId,
+        company: &Company,
+        turns: &Semaphore,
+        patience: Duration,
+    ) -> bool {
         let mut turn = turns.acquire().await.ok();
         let mut hearing = std::pin::pin!(self.hear(id, company));
         if let Ok(is_heard) = timeout(TURN, &mut hearing).await {

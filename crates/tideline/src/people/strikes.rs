@@ -177,7 +177,10 @@ impl Service {
     }
 
     /// Keeps those that are genuine, whoever signed them. Whose signature counts is decided when it is used.
-    pub(super) async fn keep_genuine_strikes(&self, mut strikes: Vec<Strike>) -> Result<(), Problem> {
+    pub(super) async fn keep_genuine_strikes(
+        &self,
+        mut strikes: Vec<Strike>,
+    ) -> Result<(), Problem> {
         let held = self.affairs.strikes.get();
         let held = BTreeSet::from_iter(held.all().iter().map(|it| (it.key(), it.by())));
         strikes.truncate(STRIKES_AT_ONCE);

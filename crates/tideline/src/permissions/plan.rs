@@ -21,8 +21,8 @@ use super::{
     readmission::Readmission,
     remedies::{Unnamed, plan_dropping_unnamed},
     replacement::{
-        key_replaced_by, last_role, names_after_replacing, replaced_along, replacement_in, require_known_owner,
-        require_same_person, with_replacement,
+        key_replaced_by, last_role, names_after_replacing, replaced_along, replacement_in,
+        require_known_owner, require_same_person, with_replacement,
     },
     unordered::UnorderedAct,
     voice::Voice,

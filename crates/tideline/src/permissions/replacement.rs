@@ -94,7 +94,8 @@ pub(crate) fn names_after_replacing(view: &View, old: Key, new: Key) -> BTreeMap
         return BTreeMap::new();
     }
     let replaced = [old].into_iter().chain(replaced_along(view, old, new));
-    let former = replaced.filter_map(|key| Some((key, former_name(view, key)?)));
+    let namesakes = replaced.filter(|&key| view.person_name(key) == Some(name));
+    let former = namesakes.filter_map(|key| Some((key, former_name(view, key)?)));
     former.chain([(new, name.into())]).collect()
 }
 
