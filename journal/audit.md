@@ -279,3 +279,41 @@ All 42 storms ran once, eight at a time on 16 cores, which is twice the usual cr
 | 34 | *mailbox* | The same message. It was not traced. |
 
 Seeds 24, 25, 27, 30 and 34 each left some promise untested.
+
+## Storms that failed by chance
+
+An independent run had 4 of 64 full-size storms break a promise, and CI had failed in a storm and in the theft. Most of those records are gone, so their causes are by reading.
+
+| Failure | Whose fault | What changed |
+|---|---|---|
+| *authentic*, after `accept-loss` | The checker's | [It knows that edit](bugs/audit_refuses_an_accepted_loss.md) |
+| A theft with no work to exclude | The recorder's | The thief types on an image from before the strike |
+| *mailbox*, seeds 32 and 34 | The product's | [A power cut no longer raises a doubt of the hub](bugs/power_cut_and_a_wiped_hub_withhold_left.md) |
+| *exhibits*, seed 13 | The recorder's | A restored laptop's user vouches for a lone colleague. No run is known to have taken that step yet. |
+| *blameless*, 7037 | The product's | [Only a flood's author is accused](bugs/flood_alert_accuses_an_honest_member.md) |
+| *told*, 7016 | The checker's | With no member left, a warning is enough |
+| The outside check's `mailbox`, seed 913377 | Nobody's | Played again, it shows that both laptops had just been put back from backups, at a hub that was emptied since. That is [a limit](../docs/LIMITS.md). |
+
+[The changed tests](changed-tests.md#the-storms-that-failed-by-chance) are listed apart. These runs shared six cores, four to twelve at a time, on a machine with a load of 40 to 160.
+
+| Runs | Before, optimized | Failed | After, a debug build | Failed |
+|---|---|---|---|---|
+| Storms of CI's size with no hub, most with seed 1 or 2 | 14 | 0 | 46 | 0 |
+| CI's storm with a hub | 20 | 0 | 12 | 0 |
+| Storms of that size with hubs, on fresh seeds | 42 | 0 | 7 | 0 |
+| The drill | 8 | 0 | 2 | **1** |
+| The drill with rare steps | 5 | 0 | 1 | 0 |
+| The theft, with its new step | 9 | 0 | 1 | 0 |
+| Seeds 13, 20, 32 and 34, at full size | | | 4 | 0 |
+
+So small storms fail far less often than one in sixteen, and these counts cannot show what the fixes gained. Seed 34 ended with too few members to test *mailbox*.
+The drill that failed broke *convergence* with 11.4 s. Its members had the final digest before the calm began, but their first readings of 32,000 operations took 9 to 11 s each, with nine runs on those cores.
+
+Four storms left *proof* untested after a wait of 30 s. In the one that was traced, a restored home was killed after its wait had ended, and waited again. Its anchor is renewed only when an inventory falls due, and ending the wait saves that first.
+
+### What can still fail by chance
+
+- **A removal is lost from every log, with more unsent work than its spare holds.** Its subject is cut off until an admin repeats it, which is a limit, and breaks *convergence* or *exhibits*. If it had won a duel, *exhibits* also calls its author removed. No check excuses either.
+- **Work is not called left,** if a laptop and its hub lose their disks, the attacker is still a member and so never answers, and no colleague can vouch for all. `stops/absentee_and_lost_records_withhold_left` forces it. A colleague who has only lost her record could vouch, if her last whole visit were kept durably too.
+- **A restored home waits again after a crash.** That has only left errands untested. `stops/restored_home_waits_again_after_a_crash` forces it.
+- **None of eight storms tests the ten promises that are waited for.** Seed 1 usually leaves *told* untested, and seed 2 nearly always tests all ten.
