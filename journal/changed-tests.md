@@ -762,3 +762,7 @@ The other test reads a change that could not be placed from `unsuggested` as wel
 ## A backup needs a phrase that is written down
 
 `web/tests/backup.test.ts` seals through the API, and now also says that the phrase is written down, as the editor's own dialog does. A backup is refused until then. No check was changed.
+## A suggestion that is accepted as it is typed
+
+`wrong/suggestion_accepted_as_it_is_typed_is_scrambled` knew that the acceptance had reached the page by seeing its words twice, which was part of the bug. It now waits for them in the line's own text,
+outside the redline. Its keys, its holding of saves and its verdict are the same, and it still fails without the fix.

@@ -1,11 +1,13 @@
-# An accepted clause takes the level of the line above (open)
+# An accepted clause takes the level of the line above
 
 **Found by** an independent tester of the clients.
 
 **How it showed.** In *Suggesting*, Ann moves clause 2 above clause 1. Once that is accepted it has no number, the later clauses are one lower, and a reference to it reads §?. A new first clause from a Word file loses its number too. One that is typed before clause 2, after 1(b), becomes 1(c).
 
-**Cause.** The suggestion's first slot holds the clause's style, but the accepted line has that of the line above. `plan_acceptance` in `suggestions/answering.rs` gives the insertion to `Styling::ByLine`, and the style seems to stay with the line that is pushed down. A typed clause has no style of its own at all.
+**Cause.** A suggestion recorded only the styles that differed from the line on screen, and Enter among suggested words recorded none. Accepting gives a line with no style that of its neighbours.
 
-**Open.**
+**Fix.** A suggestion that breaks lines, from the editor or from Word, records the style of each line that it begins.
 
-**Test.** The story `wrong/accepted_clause_takes_the_level_of_the_line_above` is expected to fail.
+**Cost.** A few bytes for each suggested line.
+
+**Test.** The story `wrong/accepted_clause_takes_the_level_of_the_line_above`, and `suggestions.test.ts`

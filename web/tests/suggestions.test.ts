@@ -80,6 +80,83 @@ test("typing suggests, beside its line, and changes the text only once it is acc
   await expect(sheet(bens).locator(".added, .struck")).toHaveCount(0);
 });
 
+async function acceptAll(office: Office, laptop: Laptop) {
+  const listed: Suggestion[] = (await office.ask(laptop, "suggestions")).listed;
+  await office.ask(laptop, "answers", { suggestions: listed.map(({ op }) => op), accept: true });
+}
+
+test("a colleague's typing leaves the cursor in its suggestion, which stays on its own clause", async ({
+  office,
+}) => {
+  const [ann, ben] = await office.found(TEXT, { Ben: "editor" });
+  const page = await office.open(ann);
+  const edit = (at: number, length: number, insert: string) =>
+    office.ask(ben, "edit", { document: DOCUMENT, at, delete: length, insert });
+  await press(page, "Suggesting");
+  await page.keyboard.insertText(" So");
+  await expect.poll(() => waiting(office, ann)).toEqual(["> So"]);
+  await edit(0, 0, "A");
+  await expect(sheet(page)).toContainText("AThe");
+  await page.keyboard.insertText(" they");
+  await expect.poll(() => waiting(office, ann)).toEqual(["> So they"]);
+
+  let release!: () => void;
+  const held = new Promise<void>((done) => (release = done));
+  await page.route("**/suggestions", (route) => held.then(() => route.continue()));
+  await page.keyboard.insertText(" say");
+  await edit(TEXT.indexOf("\n") + 1, "\nHe is guilty.".length, "");
+  await expect(sheet(page)).not.toContainText("guilty");
+  await page.keyboard.insertText(".");
+  release();
+  await expect.poll(() => waiting(office, ann)).toEqual(["> So they say."]);
+  expect((await office.ask(ann, "suggestions")).listed[0].is_outdated).toBe(true);
+});
+
+test("once an earlier wording is accepted, only the rest is suggested", async ({ office }) => {
+  const [ann, ben] = await office.found(TEXT, { Ben: "editor" });
+  const page = await office.open(ann);
+  await press(page, "Suggesting");
+  await keys(page, "ArrowLeft Control+Shift+ArrowLeft");
+  await page.keyboard.insertText("not");
+  await expect.poll(() => waiting(office, ben)).toEqual(["guilty>not"]);
+  await Promise.all([ann.disconnect(), ben.disconnect()]);
+  await page.keyboard.insertText(" yet");
+  await expect.poll(() => waiting(office, ann)).toEqual(["guilty>not yet"]);
+  await acceptAll(office, ben);
+  await office.sync(ben, ann);
+  await expect.poll(() => waiting(office, ann)).toEqual(["> yet"]);
+  await page.keyboard.insertText(" charged");
+  await expect.poll(() => waiting(office, ann)).toEqual(["> yet charged"]);
+  await acceptAll(office, ann);
+  expect(await office.text(ann)).toBe(TEXT.replace("guilty", "not yet charged"));
+});
+
+test("suggested clauses and rows come out as they would have in Editing", async ({ office }) => {
+  const [ann] = await office.found("Rent");
+  const page = await office.open(ann);
+  await press(page, "Numbered list");
+  await keys(page, "Enter Tab");
+  await page.keyboard.type("Monthly\n\nTerm\n\n");
+  await press(page, /^Insert/);
+  await press(page, "Table");
+  const table = "\t\t\n".repeat(3);
+  await expect.poll(() => office.text(ann)).toBe(`Rent\nMonthly\nTerm\n${table}`);
+  await press(page, "Suggesting");
+  await keys(page, "Tab ".repeat(9).trim());
+  await keys(page, "a Tab b Tab c");
+  await keys(page, "Control+Home ArrowDown ArrowDown Home");
+  await page.keyboard.type("Deposit\n");
+  await expect.poll(() => waiting(office, ann)).toEqual([">Deposit\n", ">\na\tb\tc"]);
+  await acceptAll(office, ann);
+  await page.reload();
+  const read = (lines: HTMLElement[]) =>
+    lines.map((it) => `${it.dataset.label} ${it.textContent}`).join(" | ");
+  await expect
+    .poll(() => sheet(page).locator(".cm-line[data-label]").evaluateAll(read))
+    .toBe("1. Rent | (a) Monthly | 2. Deposit | 3. Term");
+  expect(await office.text(ann)).toBe(`Rent\nMonthly\nDeposit\nTerm\n${table}a\tb\tc\n`);
+});
+
 test("a suggestion outlasts a stopped peer, and opposite answers are put to a choice", async ({
   office,
 }) => {

@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // A clause is moved to the top of its list as a suggestion. Once that is accepted it has no number, and its reference reads §?.
 // Right result: the same as if it had been moved in Editing.
-// Fails with: the clauses read
-// Known issue: A clause that is suggested before another
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { begin, CLAUSES, contract, linesOn, REFERENCE, until } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

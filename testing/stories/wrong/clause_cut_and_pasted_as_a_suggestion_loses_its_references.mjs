@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // A clause is moved by cut and paste in Suggesting. Once that is accepted, a reference to it reads §?.
 // Right result: the reference has the clause's new number, as in Editing.
-// Fails with: the reference reads
-// Known issue: A clause that is cut and pasted as a suggestion
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { begin, CLAUSES, contract, linesOn, REFERENCE, until } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -2,8 +2,6 @@
 // Ben accepts Ann's suggestion while she is still typing it, and the rest of her sentence goes into the wrong place.
 // Her page's saves are held for a moment, so that his answer always comes between two of them.
 // Right result: once all is accepted, the sentence reads as she typed it.
-// Fails with: her sentence reads
-// Known issue: A suggestion that is accepted while you type it
 import { desk, FAULT, Peer, verdict } from "../lib/desk.mjs";
 import { begin, contract, LEASE, until } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {
@@ -21,7 +19,8 @@ verdict(await desk(async (it) => {
     await page.keyboard.insertText(" on the first");
     if (FAULT) {
       ben.cli("accept", "case", "--all");
-      await until(async () => (await page.locator(".cm-line").first().textContent()).split("It is paid").length > 2, "the acceptance shows");
+      const agreed = (line) => [...line.childNodes].filter((it) => it.nodeName !== "INS").map((it) => it.textContent).join("");
+      await until(async () => (await page.locator(".cm-line").first().evaluate(agreed)).includes("It is paid"), "the acceptance shows");
     }
     await page.keyboard.insertText(" day");
     release();

@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // A proviso is suggested at the end of a clause, which is then deleted. The proviso passes to the clause above.
 // Right result: it is outdated, and can only be rejected.
-// Fails with: the proviso is on another clause
-// Known issue: A suggestion at the end of a deleted clause
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -2,8 +2,6 @@
 // Ben adds words to a sentence while Ann types a replacement for it. Her suggestion is not greyed, and accepting it deletes his words.
 // Her page's saves are held for a moment, so that his edit always comes between two of them.
 // Right result: the suggestion is outdated, as it is if she has stopped typing.
-// Fails with: his words are gone
-// Known issue: Words that change as you suggest replacing them
 import { desk, FAULT, Peer, verdict } from "../lib/desk.mjs";
 import { begin, contract, LEASE, until } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -1,8 +1,6 @@
 #!/usr/bin/env node
 // Ann suggests a sub-clause, by Enter and Tab. It is the clause above that is indented.
 // Right result: the same as in Editing.
-// Fails with: the clauses read
-// Known issue: Tab in a suggested clause
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { begin, CLAUSES, contract, linesOn, until } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -29,7 +29,7 @@ export function dragging(state: EditorState, at: number, isCopy: boolean) {
 
 function selected(state: EditorState, isCopy: boolean): RichText {
   const [{ from, to }, formatting] = [state.selection.main, formattingOf(state)];
-  const staying = anchorsOutside(state, from, isCopy ? from : to);
+  const staying = anchorsOutside(state, { from, to: isCopy ? from : to });
   const spans = formatting
     .spans(from + 1, to + 1)
     .filter(

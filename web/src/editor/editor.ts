@@ -18,7 +18,7 @@ import { type Paragraph, paragraphsOf } from "../export/paragraphs";
 import type { Formatting } from "../format/formatting";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Collision, Marks, Moment, Reach, Thread } from "../peer/types";
+import type { Accepted, Collision, Marks, Moment, Reach, Thread } from "../peer/types";
 import { suggestingKeys } from "../review/keys";
 import { redline } from "../review/redline";
 import { isSuggesting, Suggester } from "../review/suggester";
@@ -139,7 +139,13 @@ export class Editor implements Screen {
   readonly undo: StateCommand = ({ state, dispatch }) => this.replay("undo", state, dispatch);
   readonly redo: StateCommand = ({ state, dispatch }) => this.replay("redo", state, dispatch);
 
+  /** Runs a command that does nothing but dispatch, and so can be tried on suggested lines too. */
   run(command: StateCommand) {
+    this.perform(() => this.suggester!.run(command));
+  }
+
+  /** Runs any other. */
+  perform(command: StateCommand) {
     if (!this.view) return;
     command(this.view);
     this.view.focus();
@@ -297,7 +303,12 @@ export class Editor implements Screen {
     };
     const view = new EditorView({ state, parent: this.parent, dispatchTransactions });
     this.view = view;
-    this.suggester = new Suggester(this.dossier, this.document, view);
+    this.suggester = new Suggester(
+      this.dossier,
+      this.document,
+      view,
+      () => this.writer.savedVersion,
+    );
     const earlier = left.get(this.document);
     if (earlier?.text.eq(view.state.doc)) this.history = earlier.history;
     left.delete(this.document);
@@ -321,15 +332,13 @@ export class Editor implements Screen {
     return !!this.view && disturbsComposition(this.view, changes);
   }
 
-  change(changes: ChangeSet, formatting: Formatting, continues = false) {
+  change(changes: ChangeSet, formatting: Formatting, continues = false, accepted: Accepted[] = []) {
     const [effects, annotations] = [showFormatting.of(formatting), fromPeer.of(true)];
     const followed = this.view && this.follower.follow(this.view.state, changes);
-    // Someone whose suggestion is accepted as they type it goes on after its words.
-    const isAccepted = isSuggesting.peek() && !!this.suggester?.atCursor;
-    const continued =
-      continues || isAccepted ? this.view?.state.selection.map(changes, 1) : undefined;
-    const selection = followed ?? continued;
-    this.view?.dispatch({ changes, selection, effects, annotations, filter: false });
+    const continued = continues ? this.view?.state.selection.map(changes, 1) : undefined;
+    this.suggester?.receive(changes, accepted, followed, (selection = continued) =>
+      this.view!.dispatch({ changes, selection, effects, annotations, filter: false }),
+    );
     this.history.map(changes);
     // The writer is still taking in the change, and cannot yet be given an edit.
     if (followed) queueMicrotask(() => this.follower.arrive(this.view!));
@@ -400,7 +409,11 @@ export class Editor implements Screen {
         { key: "Mod-Shift-z", run: this.redo },
         { key: "Mod-k", run: () => (this.askForLink?.(), true) },
         { key: "Mod-Alt-m", run: () => this.beginComment() },
-        ...shortcuts,
+        ...shortcuts.map(({ run, shift, ...binding }) => ({
+          ...binding,
+          run: () => this.suggester!.run(run),
+          shift: shift && (() => this.suggester!.run(shift)),
+        })),
         ...standardKeymap,
       ]),
       EditorView.domEventHandlers({ beforeinput: (event, view) => this.intercept(event, view) }),

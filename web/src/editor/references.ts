@@ -10,6 +10,7 @@ import {
   REFERENCE_SIGN,
   spellReference,
 } from "../format/references";
+import type { Stretch } from "./bounds";
 import { command, formatting } from "./commands";
 import { explain, formattingOf, numbering } from "./state";
 
@@ -29,12 +30,14 @@ export function readingOf(state: EditorState, reference: Reference): string {
   return citation(numbering(state).clauses.get(lineReferred(state, reference)), reference.isShort);
 }
 
-/** The anchors that some words would still have if a range were deleted. No copy of those words may have them too. */
-export function anchorsOutside(state: EditorState, from: number, to: number): Set<string> {
+/** The anchors that some words would still have if some ranges were deleted. No copy of those words may have them too. */
+export function anchorsOutside(state: EditorState, ...gone: Stretch[]): Set<string> {
   const { anchor } = formattingOf(state).runs;
-  const all = [...anchor.between(1, from + 1), ...anchor.between(to + 1, state.doc.length + 1)];
-  const hasWords = (it: { from: number; to: number }) =>
-    state.sliceDoc(it.from - 1, it.to - 1).trim();
+  const all: { from: number; to: number; value: string }[] = [];
+  state
+    .changes(gone.map(({ from, to }) => ({ from, to })))
+    .iterGaps((at, _now, length) => all.push(...anchor.between(at + 1, at + length + 1)));
+  const hasWords = (it: Stretch) => state.sliceDoc(it.from - 1, it.to - 1).trim();
   return new Set(all.filter((it) => it.value && hasWords(it)).map(({ value }) => value));
 }
 

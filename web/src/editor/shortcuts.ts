@@ -1,5 +1,6 @@
 // The keys for formatting, which are those of Word and Google Docs where the browser allows.
 
+import type { StateCommand } from "@codemirror/state";
 import type { KeyBinding } from "@codemirror/view";
 import { PLAIN } from "../format/styles";
 import {
@@ -15,7 +16,9 @@ import { insertFootnote, leaveFootnote } from "./footnotes";
 import { movePast } from "./reordering";
 import { deleteEmptyRow, enterCell, moveByCell } from "./tables";
 
-const formats: KeyBinding[] = [
+type Shortcut = Omit<KeyBinding, "run" | "shift"> & { run: StateCommand; shift?: StateCommand };
+
+const formats: Shortcut[] = [
   { key: "Mod-b", run: toggleEmphasis("bold") },
   { key: "Mod-i", run: toggleEmphasis("italic") },
   { key: "Mod-u", run: toggleEmphasis("underline") },
@@ -35,7 +38,7 @@ const formats: KeyBinding[] = [
 ];
 
 /** Of the bindings of one key, the first that applies is used. Elsewhere Tab leaves the text. */
-export const shortcuts: KeyBinding[] = [
+export const shortcuts: Shortcut[] = [
   ...formats.map((binding) => ({ ...binding, preventDefault: true })),
   { key: "Enter", run: enterCell, shift: enterCell },
   { key: "Enter", run: newParagraph, shift: newParagraph },

@@ -14,6 +14,8 @@ import { attachPictures, isMarkedUp, readDocuments } from "../import/files";
 import { fromHtml } from "../import/html";
 import { describeLosses } from "../import/losses";
 import type { Dossier } from "../peer/dossier";
+import { suggestedMoves } from "../review/redline";
+import { isSuggesting } from "../review/suggester";
 import { importDocuments } from "../screens/Importing";
 import { withoutMarks } from "../text/direction";
 import { bringPictures, missingNotes, notesIn, withBelongings } from "./belongings";
@@ -143,7 +145,11 @@ function insertCarried(
   { from, to }: { from: number; to: number },
   how: "paste" | "drop",
 ): boolean {
-  const rich = fromHtml(data.getData("text/html"), anchorsOutside(view.state, from, to));
+  const { cuts, anchors } = isSuggesting.peek()
+    ? suggestedMoves(view.state)
+    : { cuts: [], anchors: [] };
+  const taken = new Set([...anchorsOutside(view.state, { from, to }, ...cuts), ...anchors]);
+  const rich = fromHtml(data.getData("text/html"), taken);
   const plain = plainTextOf(data);
   const isRich = !!rich.spans.length || rich.addsCharacters || (!!rich.text && !plain.text);
   // Lines that are known to be plain must not take the style of the one that they go above.

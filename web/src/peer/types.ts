@@ -2384,6 +2384,15 @@ export interface components {
             /** @description Its author: their key, the start of it, or their name. */
             who: string;
         };
+        /** @description The wording in which a suggestion was accepted, which need not be its latest. */
+        Accepted: {
+            /** @description The suggestion's `id`. */
+            id: string;
+            /** @description Those that it put in their place. */
+            insert: string;
+            /** @description The words that it replaced. */
+            was: string;
+        };
         /** @description An act that is durable. */
         Acted: components["schemas"]["Signed"] & {
             /** @description If it was not previewed, what the signer should still see to, in sentences. */
@@ -4891,6 +4900,8 @@ export interface components {
             who: string;
         };
         Reply: {
+            /** @description This person's suggestions that the steps carry out. */
+            accepted?: components["schemas"]["Accepted"][];
             /** @description Whether any edit that counted at the editor's version no longer does, or the reverse. */
             changes_verdicts: boolean;
             formats: components["schemas"]["Formats"];
@@ -4903,6 +4914,8 @@ export interface components {
             type: "opened";
             version: components["schemas"]["Moment"];
         } | {
+            /** @description This person's suggestions that the steps carry out. */
+            accepted?: components["schemas"]["Accepted"][];
             /** @description Whether some edits have ceased to count, or count again. */
             changes_verdicts: boolean;
             /** @description Whether this person made some of them, in another window or by a command. */
@@ -5302,6 +5315,7 @@ export interface components {
             insert?: string;
             /** @description The `id` of one's own suggestion that this is a new wording of. */
             rewords?: string | null;
+            version?: components["schemas"]["Moment"] | null;
         };
         /** @description A change that someone has proposed. */
         Suggestion: {
@@ -5755,6 +5769,7 @@ export interface components {
 }
 export type AcceptLoss = components['schemas']['AcceptLoss'];
 export type AcceptUnfinished = components['schemas']['AcceptUnfinished'];
+export type Accepted = components['schemas']['Accepted'];
 export type Acted = components['schemas']['Acted'];
 export type AdmitCard = components['schemas']['AdmitCard'];
 export type Alert = components['schemas']['Alert'];

@@ -88,7 +88,8 @@ export function trackedOf(
       inside.filter((it) => used.has(it.attribute)),
       -start,
     );
-    if (insert && startsLine(from) && isRestyled(from, start)) spans.push(head(start, 0));
+    if (insert && startsLine(from) && (insert.includes("\n") || isRestyled(from, start)))
+      spans.push(head(start, 0));
     for (const { index } of insert.matchAll(/\n/g)) spans.push(head(start + index + 1, index + 1));
     if (old.text.slice(from, to) !== insert) all.push({ from, to, insert, spans, by });
     [done, shift] = [to, end - to];

@@ -1,13 +1,13 @@
 // The user's suggestions on their way to the peer. Each is kept in the browser until the peer has it.
 
-import type { EditorState } from "@codemirror/state";
+import type { Text } from "@codemirror/state";
 import { signal } from "@preact/signals";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
-import type { Suggest } from "../peer/types";
+import type { Moment, Suggest } from "../peer/types";
 import { isOnDisk, keep, keptAs, keptUnder, loading, reread } from "../text/kept";
 import { strand, suggestedPassage } from "../text/stranded";
-import { isIdle, type Proposal, toRequest } from "./proposal";
+import { isIdle, type Place, placeOf, type Proposal, toRequest } from "./proposal";
 
 /** Each wording is signed whole, so one is saved when the typing pauses, and now and then if it does not. */
 const PAUSE_MS = 300;
@@ -15,12 +15,17 @@ const LONGEST_WAIT_MS = 2000;
 const RETRY_MS = 1000;
 /** A saved draft is drawn until the peer's own account of it arrives, or for this long. */
 const LINGER_MS = 3000;
+/** A draft that the peer has failed to place so often in a row is sent by its version, and at last shown as unsaved. */
+const CONFLICTS = { byVersion: 3, stranded: 20 };
 
 export interface Draft extends Proposal {
   /** The suggestion, once the peer has one. */
   id?: string;
-  /** Its last wording that the peer has, and what that inserts. */
-  saved?: { op: string; insert: string };
+  /** Its last wording that the peer has, and what that replaces and inserts. */
+  saved?: { op: string; was: string; insert: string };
+  /** Where it was last seen among the words that it was made on, and in which version. */
+  place?: Place;
+  conflicts?: number;
   /** How often it has changed since then. */
   changes: number;
 }
@@ -44,7 +49,8 @@ export class Drafts {
   constructor(
     private readonly dossier: Dossier,
     private readonly document: string,
-    private readonly state: () => EditorState,
+    /** The text on screen, and its version if the peer has all of it. */
+    private readonly shown: () => { doc: Text; version?: Moment },
     private readonly redraw: () => void,
   ) {
     this.name = `suggested/${document}/${crypto.randomUUID()}`;
@@ -58,11 +64,33 @@ export class Drafts {
   change(draft: Draft) {
     for (const other of this.all)
       if (other !== draft && other.id && other.id === draft.id) this.all.delete(other);
+    this.locate(draft);
     draft.changes++;
     this.all.add(draft);
     void this.keep();
     const waitedMs = performance.now() - (this.waitingSinceMs ??= performance.now());
     this.saveIn(Math.min(PAUSE_MS, LONGEST_WAIT_MS - waitedMs));
+  }
+
+  /** The words that a draft was made on. */
+  replacedBy({ from, to, isOvertaken, place }: Draft): string {
+    return isOvertaken ? place!.context.was : this.shown().doc.sliceString(from, to);
+  }
+
+  isIdle(draft: Draft): boolean {
+    return isIdle(this.replacedBy(draft), draft);
+  }
+
+  /** Shows a draft's words as unsaved, for want of a place for them. */
+  strand(draft: Draft) {
+    strand(this.document, [suggestedPassage(this.requestFor(draft))]);
+  }
+
+  /** Empties a draft, so that whatever wording the peer has of it is withdrawn. */
+  withdraw(draft: Draft) {
+    this.change(
+      Object.assign(draft, { to: draft.from, insert: "", spans: [], isOvertaken: false }),
+    );
   }
 
   /** Forgets those that the peer now lists, by their wordings. */
@@ -80,11 +108,23 @@ export class Drafts {
     return [...this.all].filter(({ changes }) => changes);
   }
 
+  private locate(draft: Draft): Place {
+    const { doc, version } = this.shown();
+    if (!draft.isOvertaken) draft.place = { ...placeOf(doc, draft), version };
+    return draft.place!;
+  }
+
+  /** One that has been overtaken is signed on the words that its author saw, and not on those that are there now. */
+  private requestFor(draft: Draft): Suggest {
+    const { version, ...place } = this.locate(draft);
+    const isByVersion = draft.isOvertaken || (draft.conflicts ?? 0) >= CONFLICTS.byVersion;
+    const request = toRequest(this.document, isByVersion ? { ...place, version } : place, draft);
+    return { ...request, rewords: draft.id };
+  }
+
   private async keep() {
-    const [state, { waiting }] = [this.state(), this];
-    const requests = waiting
-      .filter((it) => !isIdle(state.doc, it))
-      .map((it) => ({ ...toRequest(state, this.document, it), rewords: it.id }));
+    const { waiting } = this;
+    const requests = waiting.filter((it) => !this.isIdle(it)).map((it) => this.requestFor(it));
     this.unsaved.value = waiting.length;
     this.isKept.value = await keep(
       this.name,
@@ -114,37 +154,33 @@ export class Drafts {
   }
 
   private async save(draft: Draft) {
-    const [state, { changes, insert, id, saved }] = [this.state(), draft];
+    const [was, { changes, insert, id, saved }] = [this.replacedBy(draft), draft];
     try {
-      if (isIdle(state.doc, draft)) {
+      if (this.isIdle(draft)) {
         if (saved) await this.dossier.post("answers", { suggestions: [saved.op], accept: false });
         draft.id = draft.saved = undefined;
       } else {
-        const request = { ...toRequest(state, this.document, draft), rewords: id };
-        const { op } = await this.dossier.post("suggestions", request);
-        [draft.id, draft.saved] = [id ?? op, { op, insert }];
+        const { op } = await this.dossier.post("suggestions", this.requestFor(draft));
+        [draft.id, draft.saved, draft.conflicts] = [id ?? op, { op, was, insert }, 0];
       }
       draft.changes -= changes;
     } catch (problem) {
-      if (!saved || (problem as Problem).kind !== "not_found") throw problem;
-      return this.beginAgain(draft, saved.insert);
+      const { kind } = problem as Problem;
+      if (kind === "conflict") draft.conflicts = (draft.conflicts ?? 0) + 1;
+      if (draft.conflicts === CONFLICTS.stranded && !this.isIdle(draft)) {
+        this.strand(draft);
+        this.all.delete(draft);
+      } else if (saved && kind === "not_found") {
+        // Its last wording has been rejected while it was being typed, so it begins again.
+        draft.id = draft.saved = undefined;
+      } else throw problem;
+      if (!this.isClosed) this.redraw();
+      return;
     }
     const { op } = draft.saved ?? {};
     const forget = () => !draft.changes && draft.saved?.op === op && this.all.delete(draft);
     if (!op) forget();
     else setTimeout(() => forget() && !this.isClosed && this.redraw(), LINGER_MS);
-    if (!this.isClosed) this.redraw();
-  }
-
-  /** Its last wording has been answered while it was being typed. If that was accepted, it builds on those words. */
-  private beginAgain(draft: Draft, answered: string) {
-    const { doc } = this.state();
-    const at = [draft.to, draft.from - answered.length].find(
-      (it) => answered && it >= 0 && doc.sliceString(it, it + answered.length) === answered,
-    );
-    if (at !== undefined)
-      [draft.from, draft.to] = [Math.min(draft.from, at), Math.max(draft.to, at + answered.length)];
-    draft.id = draft.saved = undefined;
     if (!this.isClosed) this.redraw();
   }
 

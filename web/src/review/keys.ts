@@ -28,26 +28,17 @@ export function suggestingKeys(suggester: () => Suggester): Extension {
     else suggester().place(view.state.selection.main.head, end);
     return true;
   };
-  /** The editor's own Enter and Backspace would judge by the line on screen, and not by the suggested one. */
-  const breakLine = (view: EditorView) => {
-    const own = isSuggesting.peek() && !view.state.readOnly && suggester().atCursor;
-    if (own) suggester().retype(own.caret, own.caret, "\n");
-    return !!own;
-  };
-  const bindings = [
-    ...(
-      [
-        ["Backspace", letterBefore, wordBefore, true],
-        ["Delete", letterAfter, wordAfter, true],
-        ["ArrowLeft", letterBefore, wordBefore, false],
-        ["ArrowRight", letterAfter, wordAfter, false],
-      ] as const
-    ).flatMap(([key, letter, word, erases]) => [
-      { key, run: within(letter, erases), shift: erases ? within(letter, true) : undefined },
-      { key: `Mod-${key}`, mac: `Alt-${key}`, run: within(word, erases) },
-    ]),
-    { key: "Enter", run: breakLine, shift: breakLine },
-  ];
+  const bindings = (
+    [
+      ["Backspace", letterBefore, wordBefore, true],
+      ["Delete", letterAfter, wordAfter, true],
+      ["ArrowLeft", letterBefore, wordBefore, false],
+      ["ArrowRight", letterAfter, wordAfter, false],
+    ] as const
+  ).flatMap(([key, letter, word, erases]) => [
+    { key, run: within(letter, erases), shift: erases ? within(letter, true) : undefined },
+    { key: `Mod-${key}`, mac: `Alt-${key}`, run: within(word, erases) },
+  ]);
   const handlers = EditorView.domEventHandlers({
     beforeinput({ inputType, data }, view) {
       if (inputType !== "insertText" || !data || !isSuggesting.peek() || view.state.readOnly)

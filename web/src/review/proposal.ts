@@ -1,10 +1,10 @@
 // A suggested change as it stands on screen, and what typing does to one.
 
 import type { ChangeDesc, EditorState, Text, Transaction } from "@codemirror/state";
-import { formatted } from "../editor/state";
+import { formatted, formattingOf } from "../editor/state";
 import { EMPHASES, shiftSpans, type Span } from "../format/formatting";
 import { toFormats, toSpans } from "../format/wire";
-import type { Suggest, Suggestion } from "../peer/types";
+import type { Accepted, Context, Suggest, Suggestion } from "../peer/types";
 import { textOf, toPoints } from "../text/units";
 
 /** So much text on either side tells the peer where a suggestion is, whatever has arrived meanwhile. */
@@ -17,6 +17,8 @@ export interface Proposal {
   insert: string;
   /** How `insert` is to look, by its own slots. */
   spans: Span[];
+  /** Whether the text that it was made on has changed since, so that `from` and `to` only say where to draw it. */
+  isOvertaken?: boolean;
 }
 
 export function proposalOf(it: Suggestion, locate: (points: number) => number): Proposal {
@@ -29,30 +31,90 @@ export function onlyFormats(text: Text, { from, to, insert }: Proposal): boolean
   return to - from === insert.length && text.sliceString(from, to) === insert;
 }
 
-export function isIdle(text: Text, it: Proposal): boolean {
-  return onlyFormats(text, it) && !(it.spans.length && it.insert);
+export function isIdle(was: string, it: Proposal): boolean {
+  return was === it.insert && !(it.spans.length && it.insert);
 }
 
 /** Text that is inserted at either end stays outside. */
 export function moveWith(it: Proposal, changes: ChangeDesc) {
+  changes.iterChangedRanges((from, to) => {
+    const losesNeighbour = it.from === it.to && from < to && from <= it.to && it.from <= to;
+    if (losesNeighbour || (from < it.to && it.from < to)) it.isOvertaken = true;
+  });
   it.to = changes.mapPos(it.to, -1);
   it.from = Math.min(it.to, changes.mapPos(it.from, 1));
+}
+
+/** What is left to suggest of a proposal that replaced `old`, once some changes have carried out a wording of it. */
+export function restOf(
+  it: Proposal,
+  old: string,
+  { was, insert }: Accepted,
+  changes: ChangeDesc,
+  text: Text,
+): Proposal | undefined {
+  const length = old.length - was.length + insert.length;
+  const isCarriedOut = (words: string) => {
+    for (let at = 0; at + was.length <= old.length; at++)
+      if (old.startsWith(was, at) && words.startsWith(insert, at))
+        if (words === old.slice(0, at) + insert + old.slice(at + was.length)) return true;
+  };
+  // Whole lines may come with the newline on their other side.
+  const from = [changes.mapPos(it.from, -1), changes.mapPos(it.to, 1) - length].find(
+    (at) => at >= 0 && isCarriedOut(text.sliceString(at, at + length)),
+  );
+  if (from !== undefined) return { from, to: from + length, insert: it.insert, spans: it.spans };
+}
+
+/** Leaves out of a proposal so many units at its start, which the text has already. */
+export function skip(it: Proposal, units: number) {
+  it.spans = spansWithin(it.spans, units, it.insert.length);
+  [it.from, it.insert] = [it.from + units, it.insert.slice(units)];
+}
+
+/** The parts of some spans that are on a stretch of text, by the slots of that. */
+export function spansWithin(spans: Span[], start: number, end: number): Span[] {
+  return shiftSpans(spans, -start)
+    .map((it) => {
+      const least = Number(it.attribute !== "paragraph");
+      return { ...it, from: Math.max(it.from, least), to: Math.min(it.to, end - start + 1) };
+    })
+    .filter(({ from, to }) => from < to);
+}
+
+/** The style of each line that a change begins, since a line that is accepted with none takes its neighbours'. */
+export function lineStyles(
+  before: EditorState,
+  after: EditorState,
+  { from, to, start, end }: Record<"from" | "to" | "start" | "end", number>,
+): Span[] {
+  const heads = Array.from(after.sliceDoc(start, end).matchAll(/\n/g), ({ index }) => index + 1);
+  if (!heads.length) return [];
+  const line = before.doc.lineAt(from);
+  const own = formattingOf(before).at("paragraph", line.from);
+  const styleIn = (slot: number) => formattingOf(after).at("paragraph", start + slot);
+  if (from === line.from) {
+    // A line that is only pushed down keeps whatever style it has by then.
+    const isPushedDown = from === to && line.length && styleIn(heads.at(-1)!) === own;
+    if (isPushedDown) heads.pop();
+    heads.unshift(0);
+  }
+  if (!own && !heads.some(styleIn)) return [];
+  return heads.map((at) => ({ attribute: "paragraph", from: at, to: at + 1, value: styleIn(at) }));
 }
 
 /** What an edit would have done, change by change, each with where the cursor would be in it. */
 export function proposalsIn({ changes, startState, state }: Transaction) {
   const [{ set }, { head }] = [state.field(formatted), state.selection.main];
   const all: (Proposal & { caret?: number })[] = [];
-  const within = (start: number, end: number) =>
-    shiftSpans(set, -start)
-      .map((it) => {
-        const least = Number(it.attribute !== "paragraph");
-        return { ...it, from: Math.max(it.from, least), to: Math.min(it.to, end - start + 1) };
-      })
-      .filter(({ from, to }) => from < to);
+  const within = (start: number, end: number) => spansWithin(set, start, end);
   changes.iterChanges((from, to, start, end, inserted) => {
     const caret = start <= head && head <= end ? head - start : undefined;
-    all.push({ from, to, insert: inserted.toString(), spans: within(start, end), caret });
+    const styles = lineStyles(startState, state, { from, to, start, end });
+    const others = within(start, end).filter(
+      (it) => !styles.length || it.attribute !== "paragraph",
+    );
+    all.push({ from, to, insert: inserted.toString(), spans: [...others, ...styles], caret });
   });
   if (all.length || !set.length) return all;
   const reach = ({ attribute, from, to }: Span) =>
@@ -76,8 +138,11 @@ export function retype(it: Proposal, from: number, to: number, text: string, spa
     .filter((span) => span.from < span.to);
 }
 
-export function toRequest({ doc }: EditorState, document: string, it: Proposal): Suggest {
-  const [at, insert] = [toPoints(doc, it.from), it.insert.toWellFormed()];
+/** Where a proposal is, as the peer is told. */
+export type Place = Pick<Suggest, "at" | "delete" | "version"> & { context: Context };
+
+export function placeOf(doc: Text, it: Proposal): Place {
+  const at = toPoints(doc, it.from);
   const before = doc.sliceString(Math.max(0, it.from - CONTEXT_UNITS), it.from);
   const after = doc.sliceString(it.to, it.to + CONTEXT_UNITS);
   const context = {
@@ -85,8 +150,13 @@ export function toRequest({ doc }: EditorState, document: string, it: Proposal):
     was: doc.sliceString(it.from, it.to),
     after: after.replace(/[\ud800-\udbff]$/, ""),
   };
+  return { at, delete: toPoints(doc, it.to) - at, context };
+}
+
+export function toRequest(document: string, place: Place, it: Proposal): Suggest {
+  const insert = it.insert.toWellFormed();
   const formats = it.spans.length ? toFormats(textOf(insert), it.spans) : undefined;
-  return { document, at, delete: toPoints(doc, it.to) - at, insert, formats, context };
+  return { document, ...place, insert, formats };
 }
 
 /** A change in plain words, for where it cannot be drawn. */

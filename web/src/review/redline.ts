@@ -17,6 +17,7 @@ export interface Drawn extends Proposal {
   /** Its classes, which give it its author's colour. */
   look: string;
   title: string;
+  isOwn: boolean;
   /** Where the cursor is in what it inserts, if it is there. */
   caret?: number;
 }
@@ -27,8 +28,9 @@ export function drawRedline({ doc }: EditorState, all: Drawn[]) {
     const { from, to, insert, look, title, id = "", caret } = it;
     const kind = onlyFormats(doc, it) ? "reformatted" : "struck";
     const attributes = { title, "data-suggestion": id };
+    const isCut = it.isOwn && !insert;
     if (from < to)
-      ranges.push(Decoration.mark({ class: `${kind} ${look}`, attributes }).range(from, to));
+      ranges.push(Decoration.mark({ class: `${kind} ${look}`, attributes, isCut }).range(from, to));
     if (kind === "reformatted") continue;
     for (let line = doc.lineAt(from); line.to < to; line = doc.lineAt(line.to + 1))
       ranges.push(Decoration.line({ class: "struck-ending" }).range(line.from));
@@ -44,10 +46,22 @@ export function drawRedline({ doc }: EditorState, all: Drawn[]) {
   return redline.of(ranges);
 }
 
+/** The stretches that the user has suggested deleting, and the anchors that suggestions would put in. */
+export function suggestedMoves(state: EditorState) {
+  const [cuts, anchors] = [[] as { from: number; to: number }[], [] as string[]];
+  for (const it = state.field(redline.field).iter(); it.value; it.next()) {
+    const { isCut, widget } = it.value.spec;
+    if (isCut) cuts.push({ from: it.from, to: it.to });
+    if (widget instanceof Added)
+      for (const span of widget.spans) if (span.attribute === "anchor") anchors.push(span.value);
+  }
+  return { cuts, anchors };
+}
+
 /** Some of what a suggestion inserts. */
 class Added extends WidgetType {
   private readonly text: string;
-  private readonly spans: Span[];
+  readonly spans: Span[];
   private readonly identity: string;
 
   constructor(

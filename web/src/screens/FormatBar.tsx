@@ -62,13 +62,14 @@ const MODES = [
 export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
   const { emphases, style, link } = editor.atCursor.value!;
   const run = (command: StateCommand) => () => editor.run(command);
+  const perform = (command: StateCommand) => () => editor.perform(command);
   const choice = (label: string, command: StateCommand): Choice => [label, run(command)];
   useLayoutEffect(() => void (editor.askForLink = () => askForLink(dossier, editor)), [editor]);
   return (
     <div class="format-bar" role="group" aria-label="Formatting">
       <div>
-        <Tool name="Undo" keys="Z" use={run(editor.undo)} />
-        <Tool name="Redo" keys="Shift+Z" use={run(editor.redo)} />
+        <Tool name="Undo" keys="Z" use={perform(editor.undo)} />
+        <Tool name="Redo" keys="Shift+Z" use={perform(editor.redo)} />
       </div>
       <div class="paragraph-style">
         <Menu
@@ -141,7 +142,7 @@ export function FormatBar({ dossier, editor }: Within & { editor: Editor }) {
             class="quiet"
             aria-pressed={isSuggesting.value === suggests}
             title={title}
-            onClick={run(() => ((isSuggesting.value = suggests), true))}
+            onClick={perform(() => ((isSuggesting.value = suggests), true))}
           >
             {name}
           </button>

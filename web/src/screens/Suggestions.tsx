@@ -1,6 +1,7 @@
 // Suggested changes: the card of one, and going through or answering all of a document's.
 
 import { referenceAt } from "../format/references";
+import { isItem, parseStyle } from "../format/styles";
 import { closeDialog, openDialog } from "../parts/Dialog";
 import { Abridged } from "../parts/Abridged";
 import { Failure, Form } from "../parts/Form";
@@ -92,7 +93,9 @@ function looksOf({ formats, was, insert }: Suggestion): string {
     if (!value) return was !== insert ? [] : name === "paragraph" ? "normal text" : `not ${name}`;
     if (attribute === "link" && referenceAt(value)) return "a reference to a clause";
     if (attribute === "link") return `a link to ${shorten(value, 60)}`;
-    return attribute === "paragraph" ? value.replace(/(?<!heading) .*/s, "") : name;
+    if (attribute !== "paragraph") return name;
+    const [kind, style] = [value.replace(/(?<!heading) .*/s, ""), parseStyle(value)];
+    return isItem(style) && style.depth ? `${kind} at level ${style.depth + 1}` : kind;
   });
   return listOf([...new Set(words)].slice(0, 8));
 }

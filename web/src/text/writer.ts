@@ -6,7 +6,7 @@ import type { Formatting, Span } from "../format/formatting";
 import { toFormatting } from "../format/wire";
 import { Line, Problem } from "../peer/client";
 import { unhandled } from "../peer/routes";
-import type { Formats, Marks, Moment, OutdatedCopy, Reply, Step } from "../peer/types";
+import type { Accepted, Formats, Marks, Moment, OutdatedCopy, Reply, Step } from "../peer/types";
 import { type Outbox, passagesIn, type Unconfirmed } from "./outbox";
 import { isCutOut, isTouched, type Passage } from "./passages";
 import { Queue } from "./queue";
@@ -36,7 +36,12 @@ export interface Screen {
   /** Whether a change had better wait until that word is finished. */
   isDisturbedBy(changes: ChangeSet): boolean;
   /** The formatting is that of the text which results. Text that `continues` goes before the cursor. */
-  change(changes: ChangeSet, formatting: Formatting, continues?: boolean): void;
+  change(
+    changes: ChangeSet,
+    formatting: Formatting,
+    continues?: boolean,
+    accepted?: Accepted[],
+  ): void;
   mark(marks: Marks, locate: (points: number) => number): void;
   /** These edits are not being saved. */
   stalled(unsaved: ChangeSet): void;
@@ -318,13 +323,13 @@ export class Writer {
   }
 
   /** Applies the steps, and then any formats, which are those of the whole document. */
-  private async catchUp({ version, steps, is_own }: News, formats?: Formats) {
+  private async catchUp({ version, steps, is_own, accepted }: News, formats?: Formats) {
     const queue = this.queue!;
     for (let done = 0; done < steps.length; done += STEPS_AT_ONCE) {
       if (done) await nextTask().then(() => this.awaitComposition(() => true));
       const theirs = compose(queue.confirmed, steps.slice(done, done + STEPS_AT_ONCE));
       this.version = undefined;
-      this.applyChanges(theirs, is_own);
+      this.applyChanges(theirs, is_own, done + STEPS_AT_ONCE < steps.length ? [] : accepted);
     }
     if (formats) this.correct([[0, Infinity]], formats);
     [this.version, this.savedSince] = [version, []];
@@ -333,11 +338,11 @@ export class Writer {
     this.proceed();
   }
 
-  private applyChanges(theirs: ChangeSet, isOwn: boolean) {
+  private applyChanges(theirs: ChangeSet, isOwn: boolean, accepted?: Accepted[]) {
     const queue = this.queue!;
     const continues = isOwn && queue.isContinuedBy(theirs, this.outbox.hasCompany);
     const changes = queue.rebase(theirs, { isOwn, continues });
-    this.screen?.change(changes, queue.shownFormatting, continues);
+    this.screen?.change(changes, queue.shownFormatting, continues, accepted);
   }
 
   private correct(ranges: number[][], formats: Formats) {

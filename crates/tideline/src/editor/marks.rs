@@ -59,8 +59,8 @@ pub struct Commented {
 pub(super) struct Scene {
     pub dossier: Dossier,
     pub root: Char,
-    /// The character before what is on screen, and how many follow.
-    pub window: (Char, usize),
+    /// The character before what is on screen, how many followed when that was said, and the last of those.
+    pub window: (Char, usize, Char),
     pub has_new_comments: bool,
     /// What each connected peer is known to hold.
     pub holdings: Vec<(Key, Cut)>,
@@ -87,7 +87,7 @@ impl Marker {
         let Scene {
             dossier,
             root,
-            window: (left, length),
+            window: (left, length, last),
             has_new_comments,
             holdings,
             at_hubs,
@@ -107,7 +107,9 @@ impl Marker {
             to: position_after(&dossier, last),
         };
         let from = position_after(&dossier, left);
-        let (suggestions, suggested) = suggestions_at(&dossier, root, from..from + length as u32);
+        // A suggestion that is being typed at the end must stay listed when a colleague adds text above it.
+        let to = position_after(&dossier, last).max(from + length as u32);
+        let (suggestions, suggested) = suggestions_at(&dossier, root, from..to);
         Marks {
             from,
             suggestions,

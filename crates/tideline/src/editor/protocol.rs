@@ -24,7 +24,7 @@ use tideline_core::{Change, Char, Dossier, Log, Op, View, graph::Graph};
 use tideline_node::Manifest;
 use utoipa::ToSchema;
 
-use super::{formats::Formats, marks::Marks};
+use super::{formats::Formats, marks::Marks, suggestions::Accepted};
 use crate::Problem;
 
 /// Replaces a stretch of text.
@@ -117,6 +117,9 @@ pub enum Reply {
         changes_verdicts: bool,
         /// Whether this person made some of the steps, in another window or by a command.
         is_own: bool,
+        /// This person's suggestions that the steps carry out.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        accepted: Vec<Accepted>,
     },
     /// What others did. Each step applies to the result of the one before.
     Steps {
@@ -126,6 +129,9 @@ pub enum Reply {
         changes_verdicts: bool,
         /// Whether this person made some of them, in another window or by a command.
         is_own: bool,
+        /// This person's suggestions that the steps carry out.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        accepted: Vec<Accepted>,
     },
     /// All the formatting within some ranges of slots, each given by its start and its end.
     Formats { ranges: Vec<[u32; 2]>, formats: Formats },

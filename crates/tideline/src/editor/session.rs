@@ -33,6 +33,7 @@ use super::{
     protocol::{Moment, Reply, Request, Step, Typed, steps_between},
     queue_history::{QueueHistory, next_seq},
     resume,
+    suggestions::Accepted,
     watching::Watching,
 };
 use crate::{Problem, service::Desk};
@@ -101,7 +102,7 @@ pub(super) struct Session {
     /// There is none until the editor has been sent the text.
     told: Option<Told>,
     /// The character before what is on screen, and how many follow.
-    window: Option<(Char, usize)>,
+    window: Option<(Char, usize, Char)>,
     company: Company,
     watching: Watching,
     /// Whether the comments may have changed since the last [`Scene`].
@@ -233,10 +234,11 @@ impl Session {
         self.told.iter_mut().for_each(|told| told.note_steps(steps.iter()));
         let changes_verdicts = news.changes_verdicts(dossier);
         let is_own = resume::has_typed(dossier, own, news.since);
+        let accepted = Accepted::since(dossier, self.me, news.since);
         self.departure.iter_mut().for_each(|it| it.is_overtaken |= changes_verdicts || is_own);
         if changes_verdicts || news.may_change_permissions() {
             let version = self.start_afresh(dossier);
-            return Some(Reply::Steps { version, steps, changes_verdicts, is_own });
+            return Some(Reply::Steps { version, steps, changes_verdicts, is_own, accepted });
         }
         // New formats make a version too, so that an edit can say whether it was made in sight of them.
         let is_reformatted = !self.sent.is_last(dossier.graph().end().0)
@@ -249,7 +251,13 @@ impl Session {
             self.sent.note_own();
         }
         self.has_new_text = true;
-        Some(Reply::Steps { version: Moment::now(dossier), steps, changes_verdicts, is_own })
+        Some(Reply::Steps {
+            version: Moment::now(dossier),
+            steps,
+            changes_verdicts,
+            is_own,
+            accepted,
+        })
     }
 
     /// A copy of the dossier for [`Session::tell_formats`], if the editor's formatting may be wrong.
@@ -339,6 +347,7 @@ impl Session {
             formats,
             changes_verdicts,
             is_own,
+            accepted: since.map_or_else(Vec::new, |it| Accepted::since(dossier, self.me, it)),
         }
     }
 
@@ -511,7 +520,7 @@ impl Session {
     fn look(&mut self, dossier: &Dossier, base: u32, positions: [u32; 4]) {
         let Some([from, to, selection @ ..]) = self.sent.carry(base, positions) else { return };
         let before = |position| char_before(dossier, self.document.root, position);
-        self.window = Some((before(from), (from..to).len()));
+        self.window = Some((before(from), (from..to).len(), before(to)));
         self.company.select(dossier.graph(), selection.map(before));
     }
 

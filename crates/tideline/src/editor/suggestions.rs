@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Char, Dossier, Key, Op, Role, Suggested, SuggestedFormat, View};
 use utoipa::{IntoParams, ToSchema};
 
-use super::formats::Formats;
+use super::{formats::Formats, protocol::Moment};
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
 };
@@ -53,6 +53,17 @@ pub struct Suggestion {
     pub is_outdated: bool,
 }
 
+/// The wording in which a suggestion was accepted, which need not be its latest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    /// The suggestion's `id`.
+    pub id: String,
+    /// The words that it replaced.
+    pub was: String,
+    /// Those that it put in their place.
+    pub insert: String,
+}
+
 /// Whose suggestions to list.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -81,6 +92,9 @@ pub struct Suggest {
     /// The text there, by which the stretch is found if others' edits have moved it a little.
     #[serde(default)]
     pub context: Option<Context>,
+    /// The earlier version in which the stretch is counted. No context is then needed.
+    #[serde(default)]
+    pub version: Option<Moment>,
     /// The `id` of one's own suggestion that this is a new wording of.
     #[serde(default)]
     pub rewords: Option<String>,
@@ -164,17 +178,40 @@ impl Suggestion {
     }
 }
 
+impl Accepted {
+    /// Those of one person's suggestions that have been accepted from an operation on.
+    pub(super) fn since(dossier: &Dossier, me: Key, since: Op) -> Vec<Self> {
+        let (graph, wordings) = (dossier.graph(), dossier.now().accepted_since(since));
+        let describe = |op| {
+            let Suggested { was, text, .. } = graph.suggested(op)?;
+            let id = graph.id(dossier.original_wording(op)).to_string();
+            Some(Self { id, was: was.clone(), insert: text.clone() })
+        };
+        wordings.into_iter().filter(|&op| graph.author(op) == me).filter_map(describe).collect()
+    }
+}
+
 impl Suggest {
     fn plan(self, dossier: &Dossier, me: Key) -> Result<Suggested, Problem> {
-        let Self { document, at, delete, insert, formats, context, rewords } = self;
+        let Self { document, at, delete, insert, formats, context, version, rewords } = self;
         let view = dossier.now();
         let root = lookup::named_document(&view, &document)?;
-        let at = context.map_or(Ok(at), |it| it.find(dossier, root, at))?;
-        if delete as usize > core::limits::SUGGESTED_BYTES.min(dossier.length(root) as usize) {
-            dossier.splice(root, at, delete)?;
-            return Err(too_long());
-        }
-        let planned = dossier.plan_suggestion(root, at..at.saturating_add(delete), insert)?;
+        let planned = if let Some(version) = version {
+            let unknown = || Kind::Conflict.because("that version is not known here", "try again");
+            let end = version.locate(dossier.graph(), 0).ok_or_else(unknown)?;
+            let then = dossier.at(dossier.graph().before(end));
+            let root = lookup::named_document(&then, &document)?;
+            let positions = at..at.saturating_add(delete);
+            let chars = then.shown_chars(root).flatten().take(positions.end as usize + 1);
+            dossier.plan_suggestion_in((root, &Vec::from_iter(chars)), positions, insert)?
+        } else {
+            let at = context.map_or(Ok(at), |it| it.find(dossier, root, at))?;
+            if delete as usize > core::limits::SUGGESTED_BYTES.min(dossier.length(root) as usize) {
+                dossier.splice(root, at, delete)?;
+                return Err(too_long());
+            }
+            dossier.plan_suggestion(root, at..at.saturating_add(delete), insert)?
+        };
         let replaces = rewords.map(|id| own_wording(dossier, me, &id)).transpose()?;
         checked(Suggested { formats: suggested_formats(formats), replaces, ..planned })
     }
@@ -225,8 +262,13 @@ fn too_long() -> Problem {
 
 /// The present wording of one of this person's own suggestions, provided that it still waits.
 fn own_wording(dossier: &Dossier, me: Key, id: &str) -> Result<Op, Problem> {
-    let waiting = id.parse().ok().and_then(|id| dossier.waiting_wording(id));
-    let own = waiting.filter(|&it| dossier.graph().author(it) == me && !dossier.was_accepted(it));
+    let id = id.parse().ok();
+    if id.is_some_and(|id| dossier.is_accepted(id)) {
+        let hint = "its words are in the text now; suggest a change to those";
+        return Err(Kind::Conflict.because("that suggestion has been accepted", hint));
+    }
+    let waiting = id.and_then(|id| dossier.waiting_wording(id));
+    let own = waiting.filter(|&it| dossier.graph().author(it) == me);
     let cause = "no suggestion of yours with that id is waiting";
     own.ok_or_else(|| Kind::NotFound.because(cause, "it may have been answered; make a new one"))
 }

@@ -199,6 +199,34 @@ fn a_suggestion_follows_its_moved_line_and_is_outdated_by_a_change_to_its_words(
 }
 
 #[test]
+fn an_insertion_is_outdated_once_the_words_that_it_touched_are_gone() -> Result<()> {
+    let text = "One is here.\nTwo is near. Three is far. Four.\nFive.";
+    let line = "Two is near. Three is far. Four.";
+    let cases = [
+        (45, " So.", format!("\n{line}"), None),
+        (45, " So.", format!("{line}\n"), None),
+        (39, " So.", " Three is far.".into(), None),
+        (26, "If so, ", "Three is far. ".into(), None),
+        (45, "\nNew.", format!("\n{line}"), Some("One is here.\nNew.\nFive.")),
+        (
+            26,
+            "If so, ",
+            "Two is near. ".into(),
+            Some("One is here.\nIf so, Three is far. Four.\nFive."),
+        ),
+    ];
+    for (at, insert, deleted, expected) in cases {
+        let [mut ann, ..] = office_with(text, 7)?;
+        ann.suggest_at(at, 0, insert)?;
+        ann.edit(&deleted, "")?;
+        ann.accept(|_| true)?;
+        let left = text.replace(&deleted, "");
+        assert_eq!(ann.text(), expected.unwrap_or(&left), "{insert:?} without {deleted:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn insertions_at_one_place_keep_their_order_whichever_is_accepted_first() -> Result<()> {
     for order in [["a ", "b ", "c "], ["c ", "a ", "b "], ["b ", "c ", "a "]] {
         let [mut ann, ..] = office_with(RENT, 7)?;

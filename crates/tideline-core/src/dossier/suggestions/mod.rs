@@ -69,6 +69,15 @@ impl<'a> View<'a> {
         counted.filter_map(|&op| Some((op, self.graph().suggested(op)?))).collect()
     }
 
+    /// The wordings whose acceptances count, of those that came from an operation on, in order of arrival.
+    pub fn accepted_since(&self, since: Op) -> Vec<Op> {
+        let late = self.dossier.catalogue.reviewing.iter().rev().take_while(|&&op| op >= since);
+        let answers = late.filter(|&&op| self.counts(op)).filter_map(|&op| self.graph().answer(op));
+        let mut all = Vec::from_iter(answers.filter(|it| it.accepts).map(|it| it.suggestion));
+        all.reverse();
+        all
+    }
+
     /// What each waiting suggestion proposes, after the root of the document that it was made in, listed or not.
     /// This reads no text.
     pub fn waiting_suggestions(&self) -> Vec<(Char, &'a Suggested)> {
@@ -137,6 +146,11 @@ impl Dossier {
     /// The latest wording of the suggestion whose first has this id, if that waits for an answer.
     pub fn waiting_wording(&self, id: OpId) -> Option<Op> {
         self.review.waiting.get(self.catalogue.by_id.get(&id)?).copied()
+    }
+
+    /// As [`Dossier::was_accepted`], for the suggestion whose first wording has this id.
+    pub fn is_accepted(&self, id: OpId) -> bool {
+        self.catalogue.by_id.get(&id).is_some_and(|&it| self.review.has_acceptance(it))
     }
 
     /// Whether any wording of a suggestion has an acceptance that counts.

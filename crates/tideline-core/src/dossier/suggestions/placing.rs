@@ -40,7 +40,7 @@ impl Dossier {
     fn place(&self, op: Op, trail: &mut Trail) -> Option<Suggestion<'_>> {
         let suggested @ &Suggested { first, last, .. } = self.graph.suggested(op)?;
         let found = match suggested.was.is_empty() {
-            true => self.place_between(op, [first, last], trail),
+            true => self.place_between(op, suggested, trail),
             false => self.place_over(op, suggested, trail),
         };
         let is_outdated = found.is_none() || self.was_accepted(op);
@@ -74,22 +74,37 @@ impl Dossier {
             .or_else(|| fit(trail.follow_comment(op, [first, last])))
     }
 
-    /// A place beside one of its neighbours, unless both have gone.
+    /// A place beside one of its neighbours. Words that touch a word or a stop on one side only belong with that,
+    /// since the space or the line's end on the other side outlasts their sentence.
     fn place_between(
         &self,
         op: Op,
-        [left, right]: [Char; 2],
+        &Suggested { first: left, last: right, ref text, .. }: &Suggested,
         trail: &mut Trail,
     ) -> Option<([Char; 2], Range<u32>)> {
         let root = self.root_of(left);
+        let has_right = right != left && self.root_of(right) == root;
+        let letter =
+            |char, is_text: bool| is_text.then(|| self.graph.chars(char..char + 1).next())?;
+        let [before, after] =
+            [letter(left, left != root), letter(right, has_right)].map(|it| it.unwrap_or('\n'));
+        let is_whole_lines =
+            before == '\n' && text.ends_with('\n') || after == '\n' && text.starts_with('\n');
+        let has_a_side = !is_whole_lines && before.is_whitespace() != after.is_whitespace();
         let mut shown = |char| trail.follow(char).filter(|&it| self.text.shown().contains(it));
-        let (char, at) = match (left != root).then(|| shown(left)).flatten() {
+        let mut on_left = (left != root).then(|| shown(left)).flatten();
+        let mut on_right = || has_right.then(|| shown(right)).flatten();
+        if has_a_side && before.is_whitespace() {
+            let word = on_right()?;
+            on_left = on_left.filter(|&it| (it == left) == (word == right));
+        }
+        let (char, at) = match on_left {
             Some(char) => {
                 (char, self.past_earlier(op, self.root_of(char), self.position_after(char)))
             }
             None if left == root && right == left => (root, self.past_earlier(op, root, 0)),
-            None if right == left || self.root_of(right) != root => return None,
-            None => shown(right).map(|it| (it, self.position_of(it)))?,
+            None if has_a_side && after.is_whitespace() => return None,
+            None => on_right().map(|it| (it, self.position_of(it)))?,
         };
         Some(([char; 2], at..at))
     }
