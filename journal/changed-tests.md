@@ -766,3 +766,13 @@ The other test reads a change that could not be placed from `unsuggested` as wel
 
 `wrong/suggestion_accepted_as_it_is_typed_is_scrambled` knew that the acceptance had reached the page by seeing its words twice, which was part of the bug. It now waits for them in the line's own text,
 outside the redline. Its keys, its holding of saves and its verdict are the same, and it still fails without the fix.
+## The tests that failed by chance, and the new numbers
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `protocol::Client::greet` | It awaits the victim's hello, and opens a second stream only if it sees her own crossing its first and her key is the lower | She rightly refuses his stream then. Any other hang-up still fails, and an unanswered hello now does too. |
+| `a paused program is not taken to have no news…` | Ann roams, as users do, and the test no longer syncs the two by hand. A second case outlasts their connection. | Stricter: the page must recover unaided |
+| `a dropped folder goes in once…` | Put back: the author is killed while the reader is still connected | The fetch then takes 10 s of the 20 allowed, all of it on a timer |
+| `stops/hub_upgraded_on_a_full_disk…` | It starts from the hub that 0.3.0 stored, and not from the old program | Stricter: refusing the upgrade no longer passes |
+| The tests of newer and older formats and protocols | Each number is one higher | The same relations |
+| The schedule | `make test` and the attacks have the machine to themselves, and no two parts share a processor | No test, limit or seed changed |

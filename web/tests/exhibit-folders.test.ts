@@ -60,7 +60,6 @@ test("a dropped folder goes in once, waits at the hub, and is a tree for a colle
     await press(anns, /^Add$/);
     await expect(dialog(anns)).toContainText("Added 0 files. 3 files had been added before.");
     await office.sync(ben, ann);
-    await ben.disconnect();
     await ann.kill();
 
     const bens = await office.open(ben);
