@@ -1,6 +1,10 @@
 //! A change of hubs leaves nobody behind at the old one. With no peer running, `sync` is one round of visits.
 
-use std::{fs, net::UdpSocket, process::Command};
+use std::{
+    fs,
+    net::{TcpListener, UdpSocket},
+    process::Command,
+};
 
 use anyhow::{Context, Result};
 use tideline_harness::{HubProcess, Laptop, Sandbox};
@@ -59,11 +63,21 @@ fn nor_by_removing_his_remover_first() -> Result<()> {
 
 #[test]
 fn nor_by_saying_that_the_hub_has_moved() -> Result<()> {
+    assert_removal_outlasts_a_move_to_a_silent_place(false)
+}
+
+#[test]
+fn not_even_to_a_place_that_accepts_connections() -> Result<()> {
+    assert_removal_outlasts_a_move_to_a_silent_place(true)
+}
+
+fn assert_removal_outlasts_a_move_to_a_silent_place(is_accepting: bool) -> Result<()> {
     let sandbox = Sandbox::new()?;
     let [old, new] = two_hubs(&sandbox)?;
     let [ann, ben, cy] = office(&sandbox, &old, ["editor", "admin"])?;
     ann.run("revoke d Cy --yes")?;
-    let silent = UdpSocket::bind("127.0.0.1:0")?;
+    let silent = UdpSocket::bind(sandbox.lasting_address()?)?;
+    let _listener = is_accepting.then(|| TcpListener::bind(silent.local_addr()?)).transpose()?;
     let (name, _) = old.address().split_once('@').context("no place")?;
     cy.run(&format!("hubs d --add {}", new.address()))?;
     visit(&[&cy, &ben])?;

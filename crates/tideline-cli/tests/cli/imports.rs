@@ -35,7 +35,7 @@ fn hand_over(sandbox: &Sandbox, reader: &Laptop, pack: &[u8]) -> Result<()> {
     let dossier = reader.field("status d", "dossier")?.parse()?;
     let bundle = Bundle {
         dossier,
-        extent: Extent::Part,
+        extent: Extent::Rest,
         packs: vec![pack],
         notices: Vec::new(),
         awaited: Vec::new(),

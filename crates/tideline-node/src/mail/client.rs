@@ -247,7 +247,7 @@ impl Client {
             await_link(endpoint, hub, Duration::ZERO).await;
             let has_failed = !endpoint.hubs().contains(&(hub.clone(), HubState::Connecting));
             let is_overdue = began.elapsed() >= limits::MAIL_LINKED_HUB_PATIENCE;
-            if !endpoint.is_hub_there(hub) || (is_heard() && (has_failed || is_overdue)) {
+            if is_better_dialled(endpoint, hub) || (is_heard() && (has_failed || is_overdue)) {
                 return Ok(());
             } else if began.elapsed() >= limits::MAIL_LATE_LINK_PATIENCE {
                 return Err(MailError::NoAnswer);
@@ -340,7 +340,7 @@ impl Client {
                 let is_noticed =
                     || client.greeting.borrow().as_ref().is_some_and(|it| it.0 >= asked_at);
                 while asked_at.elapsed() < limits::MAIL_REMOVAL_PATIENCE {
-                    if !endpoint.is_hub_there(&hub) {
+                    if is_better_dialled(&endpoint, &hub) {
                         let connection =
                             Box::pin(client.connect(endpoint.dial_mailboxes(&hub))).await;
                         return client.make_known(&connection.ok()?, &hub).await;
@@ -480,6 +480,16 @@ impl Client {
         let reply = self.motion.unless_stalled(limits::MAIL_STALL, exchange).await.flatten();
         decode(&reply.ok_or(MailError::Interrupted)?)
     }
+}
+
+/// Whether a link that is not up is not worth waiting for: the hub's port is out of reach, or the same hub is
+/// linked to at another address. Anything may be accepting connections at this one.
+fn is_better_dialled(endpoint: &Endpoint, hub: &Hub) -> bool {
+    let hubs = endpoint.hubs();
+    let linked =
+        Vec::from_iter(hubs.iter().filter(|it| it.1 == HubState::Connected).map(|it| &it.0));
+    !endpoint.is_hub_there(hub)
+        || !linked.contains(&hub) && linked.iter().any(|it| it.key() == hub.key())
 }
 
 /// Gives a link that is being made its time, which is `patience` if the hub's port has accepted it.
