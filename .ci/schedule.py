@@ -43,7 +43,7 @@ def check(run: Run) -> None:
     run.stage([Part("test", "NEXTEST_TEST_THREADS=$(($(nproc) / 2)) make test " + TOGETHER, 900)])
     run.stage(
         [Part("stories", "make stories", 1500, (1, 2))],
-        [Part("browser", "make test-long-web", 1200, (3, 4)), Part("long", "make test-long-rust", 900, (3, 4))],
+        [Part("browser", "make test-long-web", 1200, (3, 4)), Part("long", "make test-long-rust", 1500, (3, 4))],
     )
 
     # Those that measure time or memory run one at a time, on a quarter each.

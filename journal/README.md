@@ -166,6 +166,7 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [CI](ci.md) | It names what failed, and no test depends on luck |
 | [Racy tests](racy-tests.md) | Looking for races by making threads late, which found more than repeating did |
 | [CI in twenty minutes](ci-in-twenty-minutes.md) | One queue of tests, two stages, and one optimized build, which is shipped |
+| [Landing 0.5.0](landing-0.5.0.md) | What the refused work had cured and broken, and the tests that failed by chance |
 | [Upgrades](upgrades.md) | The handshake says whose program is older, and tips list optional abilities |
 | [Work that never landed](unlanded.md) | What a second run of 40,000 peers found |
 | [The cost of format 7](cost-of-format-7.md) | What its fixes take in time, bytes and availability |
