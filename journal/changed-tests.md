@@ -776,3 +776,38 @@ outside the redline. Its keys, its holding of saves and its verdict are the same
 | `stops/hub_upgraded_on_a_full_disk…` | It starts from the hub that 0.3.0 stored, and not from the old program | Stricter: refusing the upgrade no longer passes |
 | The tests of newer and older formats and protocols | Each number is one higher | The same relations |
 | The schedule | `make test` and the attacks have the machine to themselves, and no two parts share a processor | No test, limit or seed changed |
+
+## The check of 0.5.0
+
+By a checker who wrote none of the changes, from `c3a2e3cb` to `5c669384`. It was done by reading, so no cure below has been run.
+
+| Weaker | Why | Cure |
+|---|---|---|
+| The theft | It does not only add work. The checker judges each member's last reading, which now follows a restart of the hub, a sync and more time. Texts that differed or lacked a token at the old end can pass. | In `tests/audit/theft.rs`, find the last `Event::Theft(Theft::People(_))` with `rposition`, and require `checker::check(&record[..=end]).unwrap().broken()` to be empty too. |
+| The calm of a storm | It vouches within 200 ms even beside a sound hub, which should end that wait by itself. No run is known to have taken the step. | `lone_colleague` also requires `reading.status.hubs.iter().all(\|it\| it.problem.is_some())`. |
+| *told* | It is looser, though only when no member is left. The argument holds, but was made without the failed record. | None needed |
+| The schedule | "No limit changed" is true only of the tests' own. Four deadlines for a hung part rose: stories from 1,200 s to 1,500, long from 900 to 1,500, storms from 1,000 to 1,500, and lone stories from 600 to 900. The attacks meet their ten seconds on twice the processors, and `make test` runs under less load. | Recorded here |
+
+| May fail by chance | Why |
+|---|---|
+| `lost/export_overwrites_a_file_that_is_saved_meanwhile`, lines 35 to 37 | Since the fix, Ann's play writes no draft of a document. Only the record's drafts appear, for about 300 ms, and the story looks every 200 ms and must then find the export running. **Cure:** if not `is_outdated`, give `with_faults` `"/^rename:delay_enter=3s"` too. |
+| `run --these`, line 110 | It now plays stories that are marked to play alone, side by side. So `make check` can fail `stops/stopped_hub_stalls_requests_for_each_link`. CI does not use it. |
+| `wrong/interrupted_import_run_again_doubles_a_clause`, lines 42 to 44, and `wrong/interrupted_move_stops_keeping_all_exhibits`, line 27 | Each must act within a delay of 4 s, and the first sleeps for one of them. |
+| `exhibit-folders.test.ts`, lines 63 to 72 | The fetch spends 10 s of its 20 on a timer. |
+
+No open story was seen that could hold by chance.
+
+**Sound, as listed:**
+
+- `Client::greet` is stricter on the whole. Any stream of the victim's within a minute counts as crossing, so one wrong hang-up could be excused, but only if her key is the lower, and the second try must hold.
+- The paused program: "Nothing has changed" cannot show beside "not answering", so the dropped check is implied.
+- *authentic*, *blameless*, the flood's alert, both tests of a lapsed removal, the second copies, the judge of random stories and its pinned seeds, the tests of Word files and backups, and the new numbers.
+- The 70 files that came from the independent tests differ in code only as listed here and above.
+
+**Sound, and not listed before:**
+
+- `wrong/colleague_is_said_to_hold_stranded_work` calls `spoil_only`, which is just what `spoil` was for its author.
+- `imports::hand_over` uses `Extent::Rest`, as the program now does.
+- `a_bystander_whom_colleagues_take_for_removed…` and `stops/power_cut_and_a_wiped_hub_withhold_left` are no longer marked open, and play as before.
+- `nor_by_saying_that_the_hub_has_moved` has a reserved port and a second case, and a test in `connections.rs` has one more condition.
+- The stories' libraries keep logs and homes, and `lib/operating.py` has lost the helpers for an earlier program, which no story uses.
