@@ -811,3 +811,5 @@ No open story was seen that could hold by chance.
 - `a_bystander_whom_colleagues_take_for_removed…` and `stops/power_cut_and_a_wiped_hub_withhold_left` are no longer marked open, and play as before.
 - `nor_by_saying_that_the_hub_has_moved` has a reserved port and a second case, and a test in `connections.rs` has one more condition.
 - The stories' libraries keep logs and homes, and `lib/operating.py` has lost the helpers for an earlier program, which no story uses.
+
+The checker's cures for the theft, for vouching beside a sound hub, for the story of a save during an export and for `--these` were then applied.

@@ -6,6 +6,8 @@
 
 **Cause.** `write_all` (`crates/tideline/src/backup/writing.rs`) passes over a dossier that is not complete, not damaged and has no operations. One that lost its founding is such a one once the loss is accepted, though it has stranded work.
 
-**Open.**
+**Fix.** A dossier that has ever been backed up is never passed over, so the backup fails until that copy is whole again.
+
+**Cost.** Its stranded work is still in no backup meanwhile.
 
 **Test.** The story `lost/backup_is_called_complete_without_a_dossier_that_lost_its_founding` is expected to fail.

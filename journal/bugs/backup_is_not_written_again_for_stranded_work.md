@@ -6,6 +6,8 @@
 
 **Cause.** `write_what_is_due` (`crates/tideline/src/backup/writing.rs`) takes a history for current if its count of operations and its digest are unchanged. Stranded work changes neither.
 
-**Open.**
+**Fix.** Accepting a loss marks the dossier's backup as out of date.
+
+**Cost.** One more writing of its history.
 
 **Test.** The story `lost/backup_is_not_written_again_for_stranded_work` is expected to fail.

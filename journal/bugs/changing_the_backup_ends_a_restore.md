@@ -6,6 +6,8 @@
 
 **Cause.** `back_up_to` (`crates/tideline/src/backup/mod.rs`) calls off any attempt that holds the turn for five seconds, though it may be a restore that is making progress. It then removes the record with `to_restore`, or points that at a folder which lacks those files. It used to wait.
 
-**Open.**
+**Fix.** An attempt that has files to restore is waited for, and never called off.
+
+**Cost.** If the drive hangs during a restore, a change of folder waits until the peer is restarted.
 
 **Test.** The story `lost/changing_the_backup_ends_a_restore` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** By reading, `note_synced` (`crates/tideline-node/src/dossier/last_synced.rs`) runs only in an open dossier. One that is closed and has nothing new is found to be in sync from its summary, and no time is noted.
 
-**Open.**
+**Fix.** The time is also noted when a closed dossier is found to agree with a colleague or a hub.
+
+**Cost.** One small read for each such stream or look, and at most one write an hour. A stream that stays idle for days notes only its beginning.
 
 **Test.** The story `wrong/quiet_dossier_is_called_stale_after_a_sync` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** `adopt_card_in` takes the card of whichever dossier is restored first, and the files' names are random. The backup does not hold the home's own card. By reading, `join --all` chooses in the same way.
 
-**Open.**
+**Fix.** Each file's label records the home's own card, and a restoring takes it from there. `join --all` still takes a dossier's.
+
+**Cost.** A new card has every history written again.
 
 **Test.** The story `access/restored_laptop_takes_back_a_replaced_card` is expected to fail.

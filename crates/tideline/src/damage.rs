@@ -137,6 +137,8 @@ pub async fn accept_loss(
         if desk.require_applied(Role::Admin).is_ok() {
             tell_colleagues(desk, &barred, readmit)?;
         }
+        // From now on a backup carries the stranded work.
+        crate::backup::outdate_history(&desk.open.records())?;
         desk.open.accept_loss(readmit)?;
         Ok(damage)
     };

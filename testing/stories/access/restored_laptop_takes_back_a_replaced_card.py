@@ -4,9 +4,6 @@ several backups. With the replaced card, it refuses her present phrase when her 
 A dossier that she then starts lets in the keys of the mislaid phrase.
 
 Right: she can report the computer lost, and the replaced card's keys get into nothing new. With CONTROL=1 she has only ever had one card.
-
-Fails with: the stolen computer stays in
-Known issue: A replaced card comes back
 """
 
 from collections.abc import Iterator

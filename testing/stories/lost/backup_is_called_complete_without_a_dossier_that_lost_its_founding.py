@@ -3,9 +3,6 @@ Her backup is then called complete, though it has nothing new. The failing disk 
 
 Right: a backup leaves out stranded work only "until the damage is mended or accepted". So it has that work, or it fails.
 With CONTROL=1 the spoilt block is a later one.
-
-Fails with: the backup was called complete
-Known issue: A backup beside a lost founding
 """
 
 from collections.abc import Iterator

@@ -2,9 +2,6 @@
 What counts is the same as at the last backup, so nothing is written, and that is called complete. The disk dies, and the statement is gone.
 
 Right: a backup leaves out stranded work only "until the damage is mended or accepted". With CONTROL=1 one sound edit precedes the spoilt one.
-
-Fails with: the backup was called complete
-Known issue: A backup just after damage
 """
 
 from collections.abc import Iterator

@@ -3,9 +3,6 @@ or *Stop backing up* and then that drive. After five seconds the restore is call
 the drive, and every backup fails. In the second they are forgotten with no word, and her new backup is called complete without them.
 
 Right: the restore is finished first, or the change is refused. With CONTROL=1 she waits until the restore has ended.
-
-Fails with: exhibits did not come back
-Known issue: Changing the backup during a restore
 """
 
 import os

@@ -5,9 +5,6 @@ passes their checksum, and the story looks for one. She is shown no new phrase, 
 Her paper is right, but opens neither the home nor the backup. With CONTROL=1 she makes no slip.
 
 Right result: the slip is refused, or a phrase that she has been shown opens both, or she is told that she has no phrase written down.
-
-Fails with: her true phrase does not open
-Known issue: A slip in the recovery phrase
 """
 
 import itertools

@@ -2,9 +2,6 @@
 that it "has synced with no colleague or hub for 3 days", and gives `stale` to the script that watches it.
 
 Right: a copy that has just synced is not called stale. With CONTROL=1 Ann has written a word, so the sync has something to bring.
-
-Fails with: just after a sync
-Known issue: A quiet dossier is called stale
 """
 
 from collections.abc import Iterator

@@ -1,14 +1,25 @@
 //! When a copy last synced with anyone, so that one which has heard nobody for days does not pass for up to date.
 
+use tideline_core::OpId;
 use tideline_store::{Records, record};
 
-use crate::{OpenDossier, peer::unix_seconds};
+use crate::{OpenDossier, Peer, peer::unix_seconds};
 
 /// The record is no more exact than this.
 const GRAIN_S: u32 = 3600;
 
 pub(super) fn read(records: &Records) -> Option<u32> {
     Some(u32::from_le_bytes(records.get(record::LAST_SYNCED).ok()??.try_into().ok()?))
+}
+
+impl Peer {
+    /// A closed dossier has been found to hold just what a colleague or a hub does.
+    pub(crate) fn note_synced_while_closed(&self, dossier: OpId) {
+        let (records, now_s) = (self.home().dossier_records(&dossier.0), unix_seconds());
+        if read(&records).is_some_and(|at_s| at_s.abs_diff(now_s) >= GRAIN_S) {
+            _ = records.put(record::LAST_SYNCED, &now_s.to_le_bytes());
+        }
+    }
 }
 
 impl OpenDossier {

@@ -27,8 +27,9 @@ use tideline_node::unix_millis;
 use tideline_store::{Home, Record, Records, backup::BackupFolder, record};
 use tokio::{sync::Notify, time::timeout};
 use utoipa::ToSchema;
+pub(crate) use writing::outdate_history;
 
-use crate::{Kind, Problem, Service};
+use crate::{Kind, Problem, Service, card_text::CardText, kept::Text};
 
 const PERIOD_MS: u64 = 60 * 60 * 1000;
 const RETRY_MS: u64 = 10 * 60 * 1000;
@@ -86,6 +87,8 @@ struct Label {
     edition: Option<list::Edition>,
     /// The name that the user goes by.
     person: Option<String>,
+    /// Her card. A dossier may know one that she has since replaced.
+    card: Option<Text<CardText>>,
 }
 
 /// How this home's backup stands.
@@ -160,6 +163,8 @@ pub async fn back_up_to(
     let turn = loop {
         match timeout(PATIENCE, &mut waiting).await {
             Ok(turn) => break turn,
+            // The rest of a restoring would be forgotten, or sought in the new folder.
+            Err(_) if status(service).await?.files_to_restore > 0 => {}
             Err(_) => service.backups.is_called_off.notify_waiters(),
         }
     };

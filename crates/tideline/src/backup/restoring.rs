@@ -24,8 +24,10 @@ use super::{
 };
 use crate::{
     Kind, Problem, Service,
+    card_text::CardText,
     exhibits::read_bundled_exhibits,
     history::read_bundle,
+    kept::Text,
     keychain,
     people::Homecoming,
     random_bytes,
@@ -126,7 +128,8 @@ impl Recovery {
             home.recover(self.seed, self.rescue.or(drawn).as_ref(), self.passphrase.as_deref())?;
         keychain::forget(home)?;
         let records = home.records();
-        if self.rescue.is_none() && drawn.is_some() {
+        // One slip in sixteen passes the checksum of the last twelve words. Only a backup proves them.
+        if drawn.is_some() && matches!(self.from, Origin::Peer(_)) {
             records.put(record::PHRASE_UNWRITTEN, &[])?;
         }
         let settings = match self.from {
@@ -215,7 +218,7 @@ async fn take_in_file(
     folder: &BackupFolder,
     file: Pending,
 ) -> Result<(), Problem> {
-    let Pending { name, key, label: Label { dossier, blob, .. } } = file;
+    let Pending { name, key, label: Label { dossier, blob, card, .. } } = file;
     let path = folder.0.join(&name);
     let unreadable = move |error: io::Error| {
         let kind =
@@ -241,7 +244,8 @@ async fn take_in_file(
     let Some(blob) = blob else {
         let bundle = parts.try_concat().await.map_err(unreadable)?;
         read_bundle(service, &dossier, bundle.into()).await?;
-        return service.adopt_card_in(&dossier).await;
+        let Some(Text(CardText(card))) = card else { return Ok(()) };
+        return service.adopt_card(card).await;
     };
     // What reads exhibits takes any failure for damage, and an unplugged disk is none.
     let (failed, mut failure) = tokio::sync::mpsc::unbounded_channel();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::OpId;
 use tideline_node::{blob_id, unix_millis};
 use tideline_store::{
-    Home,
+    Home, Records,
     backup::{BackupFolder, FileKind, Finished},
     record,
 };
@@ -22,9 +22,11 @@ use super::{
 };
 use crate::{
     Kind, Problem, Service,
+    card_text::CardText,
     dossiers::Summary,
     exhibits::backup::encoded_segments,
     history::{self, Await, Names, bundle::Bundle, transfer::tips_of},
+    kept::Text,
     random_bytes,
 };
 
@@ -62,6 +64,8 @@ struct History {
     operations: u32,
     /// New work can make up the count of what was lost, and word of a removal is not counted at all.
     digest: Option<String>,
+    /// The card on its label.
+    card: Option<String>,
     /// It holds nothing beyond these, not even work that is set aside.
     tips: Vec<String>,
     is_complete: bool,
@@ -166,9 +170,15 @@ pub(super) async fn write_all(
     let digests =
         listed.iter().filter_map(|it| Some((it.id.to_string(), it.digest()?.to_string())));
     let (mut digests, mut list) = (BTreeMap::from_iter(digests), List::new());
+    // A copy that has lost even its founding may have nothing left but stranded work.
+    let was_backed_up = |it: &Summary| {
+        let records = it.id.parse().map(|id: OpId| service.home().dossier_records(&id.0));
+        records.is_ok_and(|it| it.contains(record::BACKED_UP).unwrap_or(true))
+    };
     // Evidence is a reading of somebody's file, and is never the only copy.
     let is_own = |it: &&Summary| {
-        it.unreadable.is_some() || !it.extract && (it.complete || it.damaged || it.operations > 0)
+        it.unreadable.is_some()
+            || !it.extract && (it.complete || it.damaged || it.operations > 0 || was_backed_up(it))
     };
     for dossier in service.summaries().await?.iter().filter(is_own) {
         let (digest, phrases) = (digests.remove(&dossier.id), service.home().phrases_digest()?);
@@ -181,6 +191,13 @@ pub(super) async fn write_all(
     outcome.and(list::write(service.home(), settings, &list).await)
 }
 
+/// Has a dossier's history written again, though no operation has changed.
+pub(crate) fn outdate_history(records: &Records) -> Result<(), Problem> {
+    let Some(mut written) = load::<Written>(records, record::BACKED_UP)? else { return Ok(()) };
+    written.history.iter_mut().for_each(|it| it.digest = None);
+    save(records, record::BACKED_UP, &written)
+}
+
 fn failure(cause: &str) -> Result<(), Problem> {
     Err(Kind::Conflict.because(cause, "open it to see what to do"))
 }
@@ -188,6 +205,10 @@ fn failure(cause: &str) -> Result<(), Problem> {
 impl Job<'_> {
     fn id(&self) -> Result<OpId, Problem> {
         self.dossier.id.parse().map_err(Problem::unexpected)
+    }
+
+    fn card(&self) -> Option<String> {
+        self.service.own_card().map(|it| CardText(it).to_string())
     }
 
     async fn run(&self, listed: &mut Listed) -> Result<(), Problem> {
@@ -234,6 +255,7 @@ impl Job<'_> {
         let is_current = written.history.as_ref().is_some_and(|it| {
             !stale.contains(&it.file.name)
                 && (it.operations, &it.digest) == (*operations, &self.digest)
+                && it.card == self.card()
                 && (it.is_complete || *damaged)
         });
         if !is_current {
@@ -295,7 +317,7 @@ impl Job<'_> {
     }
 
     async fn write_history(&self, written: &mut Written) -> Result<(), Problem> {
-        let (service, id) = (self.service, &self.dossier.id);
+        let (service, id, card) = (self.service, &self.dossier.id, self.card());
         let earlier_tips = written.history.as_ref().map(|it| it.tips.clone()).unwrap_or_default();
         let holds_earlier = self.holds(earlier_tips).await?;
         let bundle = history::write_bundle(service, id).await?;
@@ -313,7 +335,8 @@ impl Job<'_> {
             .0;
 
         let (operations, digest) = (self.dossier.operations, self.digest.clone());
-        written.history = Some(History { file, edition, operations, digest, tips, is_complete });
+        written.history =
+            Some(History { file, edition, operations, digest, card, tips, is_complete });
         // Exhibits that these operations name are still to come, whatever stops them now.
         written.considered.clear();
         let superseded =
@@ -360,7 +383,8 @@ impl Job<'_> {
         parts: impl Stream<Item = Result<Vec<u8>, Problem>>,
     ) -> Result<(Kept, u32), Problem> {
         let (dossier, person) = (self.dossier.id.clone(), self.service.own_name());
-        let label = Label { dossier, blob: blob.clone(), edition, person };
+        let card = self.service.own_card().map(|it| Text(CardText(it)));
+        let label = Label { dossier, blob: blob.clone(), edition, person, card };
         let label = serde_json::to_vec(&label).map_err(Problem::unexpected)?;
         let (folder, home) = (self.folder.clone(), Home::clone(self.service.home()));
         let mut writer = blocking(move || folder.begin(&home, &label).map_err(unusable)).await?;

@@ -128,22 +128,13 @@ impl Service {
     }
 
     /// Takes a card for the user's own if she has none. Only she can have signed one with her key on it.
-    pub(super) async fn adopt_card(&self, card: KeyCard) -> Result<(), Problem> {
+    pub(crate) async fn adopt_card(&self, card: KeyCard) -> Result<(), Problem> {
         if card.keys().contains(&self.peer.key()) && card.is_genuine() {
             let adopt = |own: &mut OwnCard| _ = own.card.get_or_insert(Text(CardText(card)));
             self.affairs.card.revise(adopt).await?;
             self.update_welcome();
         }
         Ok(())
-    }
-
-    /// The same with the card that a dossier has for her, if it has one.
-    pub(crate) async fn adopt_card_in(&self, dossier: &str) -> Result<(), Problem> {
-        let (id, me) = (self.find(dossier).await?, self.peer.key());
-        match self.peer.with(id, move |open| open.dossier().now().card_of(me).cloned()).await? {
-            Some(card) => self.adopt_card(card).await,
-            None => Ok(()),
-        }
     }
 
     /// The other keys on the user's card that are not known to be lost.

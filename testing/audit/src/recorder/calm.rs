@@ -43,6 +43,7 @@ impl Laptop<'_> {
         let (present, absent): (Vec<_>, Vec<_>) = others.partition(runs_a_peer);
         let [colleague] = present[..] else { return None };
         let is_heard = heard.iter().any(|it| it.key == *colleague);
-        (is_heard && !absent.is_empty()).then(|| colleague.clone())
+        let has_sound_hub = reading.status.hubs.iter().any(|it| it.problem.is_none());
+        (is_heard && !absent.is_empty() && !has_sound_hub).then(|| colleague.clone())
     }
 }

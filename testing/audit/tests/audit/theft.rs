@@ -22,6 +22,9 @@ fn stewards_remove_a_thief_and_a_leaver_amid_faults_and_each_lie_about_that_is_c
     let run = Run::by(theft::run, "theft", 1, Settings { hubs: 1, ..SMALL });
     let (report, record) = (run.assert_kept(&["insert"]), &run.record);
     assert_eq!(report.untested(), [], "see {run}: {report:#?}");
+    // What the thief is made to type afterwards must give the others no more time to agree.
+    let end = record.iter().rposition(|it| matches!(it.event, Event::Theft(Theft::People(_))));
+    assert_eq!(checker::check(&record[..=end.unwrap()]).unwrap().broken(), [], "see {run}");
 
     let cards = record.iter().find_map(|entry| match &entry.event {
         Event::Theft(Theft::Cards(cards)) => Some(cards),
