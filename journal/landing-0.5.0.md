@@ -19,6 +19,11 @@ It had also cured the old words of comments. Its own narrow leak is fixed. **No 
 Three tests of about half an hour each found 34 bugs, nearly all in what was new: 15 in suggestions and returned Word files, 18 in devices, stewards, exhibits at hubs and the backup, and one in the upgrade.
 All are fixed but two delays of exhibits, and each has its page in `bugs/`. The upgrade was swept with some 290 of the old stories on the real old program, comparing 742 homes and 179 bundles.
 
+Two more tests then tried the fixes, and found 14 bugs, nine of them wholly or partly regressions. Nine are fixed, and **those last fixes have had no independent test.** Five are open: four in returned Word files, and a copy that is unpacked
+over a keychain's home. The three regressions among them are kept, since the old bugs were worse: doubled text, and an old keychain that opened later work.
+
+**No fix was timed against the build before it.** Each page gives its cost by count, such as two more syncs for each write of a fact.
+
 ## Tests that failed by chance
 
 | Test | Cause | Starved runs since |
@@ -45,6 +50,7 @@ Some thirty tests of real peers had shared sixteen cores. Now `make test` has th
 - `suggested/` entries in the browser's store are not encrypted, and are posted unchecked.
 - An anchored deletion beyond its own insertion counts in the present text.
 - `excluded` and `moments` follow the order of arrival. A permission's claimed time differs by whether it came in a bundle.
+- A plain `export` overwrites a file whose import was later excluded. A healthy colleague who reads a bundle with stranded work is told of damage.
 - A stale `bundle write` warns, and exits 0.
 - Backspace can erase a cell's boundary in a suggested row. An outdated suggestion goes to Word as a comment, and would come back as a new one.
 - Attaching a folder again does not bring back its missing bytes. One oversized exhibit may block a dossier's later ones in the backup.

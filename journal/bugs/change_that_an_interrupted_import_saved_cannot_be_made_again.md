@@ -6,6 +6,8 @@
 
 **Cause.** The interrupted import's `Attempt` stays in the home, since `add_import` (`round_trips.rs`) clears only the attempt whose edits it has just signed, and the repeat signs none. A later request with the same basis and text has the same hash, and `repeats::after` takes the deleted clause for one that the file holds already. The folder records the file as imported, so `export` may replace it.
 
-**Open.** It is not fixed.
+**Fix.** An import that succeeds ends every attempt at its files, whichever of them signed the edits.
+
+**Cost.** None.
 
 **Test.** The story `lost/change_that_an_interrupted_import_saved_cannot_be_made_again` is expected to fail.

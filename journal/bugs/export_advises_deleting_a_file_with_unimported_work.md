@@ -6,6 +6,8 @@
 
 **Cause.** `export` looks for changes only in the files that it is about to write. It does not compare a left file with its recorded hash, and it drops that file's basis.
 
-**Open.** It is not fixed.
+**Fix.** A file that the export would leave behind is judged by its recorded hash too, and a changed one stops the export.
+
+**Cost.** One more read of each such file.
 
 **Test.** The story `wrong/export_advises_deleting_a_file_with_unimported_work` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** `bringAlong` (`web/src/text/moves.ts`) deletes the colleague's keys and inserts them again in the paste as bare text. `Queue.rebase` carries none of their formatting, and a sign is a dagger with a format.
 
-**Open.** It is not fixed.
+**Fix.** The sign of a footnote or a reference is not retyped into the moved clause. It stays where it was typed, with its format, and the place is marked.
+
+**Cost.** A style that was switched on for just the crossing keys is still lost.
 
 **Test.** The story `lost/footnote_that_crosses_a_move_loses_its_sign` is expected to fail.

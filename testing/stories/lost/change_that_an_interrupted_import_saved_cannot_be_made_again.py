@@ -6,9 +6,6 @@ change, and saves nothing. A plain `export` then overwrites her file. With CONTR
 
 Right result: the lease and her file have the clause.
 Needs: strace
-
-Fails with: the clause is not in the lease
-Known issue: A change that you import a second time
 """
 from disks import log_of
 from office import *

@@ -5,9 +5,6 @@ which the story forces by holding that message. With CONTROL=1 her page shows th
 
 Right result: the sign still refers to the note, or the place is marked.
 Needs: chromium
-
-Fails with: refers to no note
-Known issue: A footnote in a clause that is being moved
 """
 from office import *
 from screens import *

@@ -4,9 +4,6 @@ Ann exports, and adds a paragraph to her file. Ben renames the document, and the
 the old file, with no word of her change. With CONTROL=1 Ben renames nothing.
 
 Right result: as the manual says, the export names the changed file and writes nothing. An import then puts her paragraph in the document.
-
-Fails with: tells her to delete
-Known issue: A changed file whose document was renamed
 """
 from clients import ask, id_of
 from office import *

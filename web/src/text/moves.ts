@@ -1,6 +1,8 @@
 // A move is a cut and a paste in one edit. A colleague's keys that cross it belong in the paste.
 
 import { ChangeSet, type ChangeSpec, type Text } from "@codemirror/state";
+import { REFERENCE_SIGN } from "../format/references";
+import { NOTE_SIGN } from "../format/styles";
 
 /** Fewer letters than this may be like others by chance. */
 export const FEWEST_MOVED_UNITS = 8;
@@ -27,6 +29,8 @@ export function bringAlong(text: Text, ours: ChangeSet, theirs: ChangeSet): Chan
       it.isWholeLines ? it.from <= from && to <= it.to : it.from < from && to < it.to,
     );
     if (!move || keys.lines > 1 || text.lineAt(from).to < to) return;
+    // A sign means nothing without its format, which is not known yet. It stays behind, and is marked.
+    if ([NOTE_SIGN, REFERENCE_SIGN].some((it) => keys.toString().includes(it))) return;
     const left = oursAfter.mapPos(start, 1);
     const pasted = theirsAfter.mapPos(move.pastedAt + 1, -1) - 1 - move.from;
     if (both.sliceString(left, left + keys.length) !== keys.toString()) return;

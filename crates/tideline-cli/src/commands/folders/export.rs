@@ -67,6 +67,26 @@ impl Context {
             known.insert(key.clone(), KnownFile::new(hash, Basis::exported(&read.document.id)));
             files.push(Planned { file, key, text, found, is_current, read });
         }
+        let left = match &last {
+            Some(last) if last.files.keys().any(|it| !known.contains_key(it)) => {
+                let is_left = |path: PathBuf| {
+                    let key = hasher.hash(key_of(&path));
+                    let file = last.files.get(&key).filter(|_| !known.contains_key(&key))?;
+                    Some((folder.join(path), file))
+                };
+                markdown_in(folder)?.into_iter().filter_map(is_left).collect()
+            }
+            _ => BTreeMap::new(),
+        };
+        // It would be recorded as a deleted document's file, which no import brings in.
+        if let Some((file, _)) = left.iter().find(|it| earlier.lacks_own && it.1.basis.is_some()) {
+            return Err(would_lose(file));
+        }
+        for (file, recorded) in left.iter().filter(|it| it.1.basis.is_some()) {
+            if hash_of(file, &hasher)?.is_some_and(|it| it != recorded.hash) {
+                edited.push(file.clone());
+            }
+        }
         if !force && !edited.is_empty() {
             let verb = if edited.len() == 1 { "holds" } else { "hold" };
             let cause = format!("{} {verb} something else, so nothing was written", named(&edited));
@@ -74,21 +94,6 @@ impl Context {
             return Err(Kind::Conflict.because(cause, hint));
         }
         let record = self.record_for_export(&owner.dossier, folder).await?;
-        let left = match &last {
-            Some(last) if last.files.keys().any(|it| !known.contains_key(it)) => {
-                let is_left = |path: PathBuf| {
-                    let key = hasher.hash(key_of(&path));
-                    let file = last.files.get(&key).filter(|_| !known.contains_key(&key))?;
-                    Some((folder.join(path), file.basis.is_some()))
-                };
-                markdown_in(folder)?.into_iter().filter_map(is_left).collect()
-            }
-            _ => BTreeMap::new(),
-        };
-        // It would be recorded as a deleted document's file, which no import brings in.
-        if let Some((file, _)) = left.iter().find(|it| earlier.lacks_own && *it.1) {
-            return Err(would_lose(file));
-        }
         let export = Export { version: Some(version), files: known, sent: BTreeMap::new() };
         let spared = write_folder(folder, &files, &hasher, record, owner.dossier, export)?;
         for file in left.keys() {

@@ -10,6 +10,7 @@ use super::{
     basis::{Basis, FolderVersion},
     folder_plan::FolderPlan,
     provenance::LaterEdits,
+    repeats,
     round_trips::RoundTrips,
 };
 use crate::{Kind, Problem, Service, Viewed, service::Desk, timeline::Timeline};
@@ -147,6 +148,8 @@ pub async fn import_folder(
     request: FolderImport,
 ) -> Result<FolderImported, Problem> {
     load_versions(service, dossier, &request).await?;
+    let hashes = request.files.iter().map(|it| repeats::hash_of(&request.version, it));
+    let hashes: Vec<_> = hashes.collect::<Result<_, _>>()?;
     RoundTrips::amend(service, dossier, |it| it.unfinished += 1).await?;
     let (me, records) = (service.peer.key(), service.records(dossier).await?);
     let plan = move |dossier: &Dossier| {
@@ -178,7 +181,9 @@ pub async fn import_folder(
         }
         Err(problem) => (Err(problem), Vec::new()),
     };
-    let finish = |trips: &mut RoundTrips| {
+    let finished = if imported.is_ok() { hashes } else { Vec::new() };
+    let finish = move |trips: &mut RoundTrips| {
+        trips.end_attempts(&finished);
         trips.unfinished = trips.unfinished.saturating_sub(1);
         parts.into_iter().for_each(|(import, signed)| trips.add_import(import, signed));
     };

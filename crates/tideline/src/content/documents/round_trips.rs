@@ -3,6 +3,8 @@
 //! A folder's own record goes stale when the folder is copied, and says nothing of a file that was brought
 //! in from elsewhere. This one stays in the home, so an import can tell where a file really [began](super::provenance).
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use tideline_core::{Op, graph::Graph};
 use tideline_store::{Records, record};
@@ -74,6 +76,15 @@ impl RoundTrips {
         push_within(&mut self.attempts, attempt, REMEMBERED);
     }
 
+    /// The files with these hashes have been imported, so the same request is a new one from now on.
+    pub fn end_attempts(&mut self, files: &[String]) {
+        let files = HashSet::<&String>::from_iter(files);
+        self.attempts.retain_mut(|attempt| {
+            attempt.files.retain(|it| !files.contains(it));
+            !attempt.files.is_empty()
+        });
+    }
+
     pub fn add_export(&mut self, version: FolderVersion) {
         self.exports.retain(|it| !it.is_of_same_export(&version));
         push_within(&mut self.exports, version, REMEMBERED);
@@ -84,7 +95,6 @@ impl RoundTrips {
             push_within(&mut self.imports, import, REMEMBERED);
         }
         if let Some(signed) = signed {
-            self.attempts.retain(|it| it.signed != signed);
             push_within(&mut self.signed, signed, SIGNED_REMEMBERED);
         }
     }
