@@ -591,3 +591,24 @@ All 35 profiles were played once on the release build, with seed 913377, fourtee
 | `bureau`, *offboarded* | A report was not done 10 s after a steward came back from an old disk. It reads like the first breach above, and was not traced. |
 | `gaps`, *named* | A restoring reported one file as not restored, and named nothing as missing. It reads like the second, and was not traced. |
 | `mailbox`, *left-at-hub* | **New, though not a new bug:** this seed gives it twice out of two with `91f36a78`, `d2e6c0ca` and this build alike. The hub had been emptied three times in four seconds. An admin left her work there, was killed, and on starting again would not call it left, since she might have missed a change of hubs. Later an editor withheld her work, apparently because the hub was emptied again as she was collecting a removal. |
+
+## At 5c669384, for 0.5.0
+
+A checker who wrote none of the code played the 32 profiles of the shared check on the release build, once as they are and once with power cuts. **Of 64 runs 61 kept every promise, three breached, and none broke down.**
+No breach is a new bug. Nothing leaked, no views differed, and the only saved edit that was lost went with damage that a story did and the laptop reported. The members agreed within 1.8 s of each heal.
+
+| Seed | Faults | Runs | Clean |
+|---|---|---|---|
+| 1001300 | The profiles' own | 32 | 30 |
+| 1001301 | Those, and 474 power cuts | 32 | 31 |
+
+They ran six at a time on eight cores, beside CI, at a load of 25 to 62 on 32. No seed was run twice.
+
+| Run and check | Breach | Whose fault |
+|---|---|---|
+| `mailbox` 1001300, *left-at-hub* | An editor came back from an old disk just after the hub was wiped. She heard one colleague there, left nothing for ten seconds, and said why. | [A known limit](../docs/LIMITS.md#restored-and-damaged-computers): a restored home leaves no work at a hub that was wiped |
+| `rot` 1001300, *in-sync* and *sync-done* | Flipped bytes destroyed an admin's last edit, which no other laptop had. Her `sync` then finished, and her `status` called a colleague `in_sync`, though he lacked that edit. | The check's, by this reading. Both replies reported the loss in `damage`, and she no longer had the edit either. *saved* excuses such a loss, and these two checks do not. They were not changed. A script must read `damage` too, since that `sync` has no `caveat`. |
+| `relays` 1001301, *intact* | A frozen hub was sent SIGHUP. On waking it said so, and stopped with status 0. | Not the product's. The check sends no such signal. The shell that had started the runs ended just then, and is the likely cause. |
+
+[The patch](promise-checks-0.5.0.patch) to the shared check is one line: *views* takes an exhibit's `at_hub` for one laptop's own, as before. No other change of 0.5.0 needed one. The judge's self-test was not run again.
+The profiles that only [the older patch](promise-checks-0.4.0.patch) has were not played, so these runs say nothing of suggestions, Word files, the bureau, several computers or the backup that runs by itself.
