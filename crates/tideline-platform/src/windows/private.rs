@@ -11,7 +11,7 @@ use std::{
 };
 
 use windows_sys::Win32::{
-    Foundation::{GENERIC_READ, GENERIC_WRITE, LocalFree},
+    Foundation::{ERROR_INSUFFICIENT_BUFFER, GENERIC_READ, GENERIC_WRITE, LocalFree},
     Security::{
         ACCESS_ALLOWED_ACE, ACE_HEADER, ACL,
         Authorization::{
@@ -138,6 +138,9 @@ impl Owner {
 /// The flags by which files and folders inherit an entry.
 const INHERITED: &str = "OICI";
 
+/// How often a descriptor is read, if it keeps changing meanwhile.
+const READINGS: usize = 16;
+
 /// A security descriptor that Windows has allocated.
 struct Security(PSECURITY_DESCRIPTOR);
 
@@ -158,7 +161,15 @@ impl Security {
         Ok(made)
     }
 
+    /// The system measures a descriptor and then reads it, and another process can lengthen it in between.
     fn of(path: &Path) -> io::Result<Self> {
+        let has_grown =
+            |it: &io::Error| it.raw_os_error() == Some(ERROR_INSUFFICIENT_BUFFER as i32);
+        let mut readings = (1..READINGS).map(|_| Self::read(path));
+        readings.find(|it| !it.as_ref().is_err_and(has_grown)).unwrap_or_else(|| Self::read(path))
+    }
+
+    fn read(path: &Path) -> io::Result<Self> {
         let (path, mut found) = (wide_path(path)?, Self(ptr::null_mut()));
         // SAFETY: the path is terminated.
         no_error(unsafe {

@@ -33,7 +33,8 @@ fn processes_that_race_on_first_use_get_one_key() {
     if let Some(home) = twin_home() {
         eprintln!("ready");
         await_signal();
-        return eprintln!("{:?}", Home::open(home).unwrap().seed().unwrap());
+        let seed = Home::open(home).and_then(|home| home.seed());
+        return eprintln!("{}", seed.map_or_else(|it| format!("{it:?}"), |it| format!("{it:?}")));
     }
     let root = tempdir().unwrap();
     let path = root.path().join("home");
