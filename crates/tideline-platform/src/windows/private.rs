@@ -138,8 +138,14 @@ impl Owner {
 /// The flags by which files and folders inherit an entry.
 const INHERITED: &str = "OICI";
 
-/// How often a descriptor is read, if it keeps changing meanwhile.
-const READINGS: usize = 16;
+/// How often a call is made, if the descriptor keeps changing meanwhile.
+const TRIES: usize = 16;
+
+/// Makes a call that measures a file's descriptor and then reads it. Another process can lengthen it in between.
+fn once_steady(mut call: impl FnMut() -> u32) -> io::Result<()> {
+    let mut codes = (0..TRIES).map(|_| call());
+    no_error(codes.find(|&it| it != ERROR_INSUFFICIENT_BUFFER).unwrap_or(ERROR_INSUFFICIENT_BUFFER))
+}
 
 /// A security descriptor that Windows has allocated.
 struct Security(PSECURITY_DESCRIPTOR);
@@ -161,18 +167,10 @@ impl Security {
         Ok(made)
     }
 
-    /// The system measures a descriptor and then reads it, and another process can lengthen it in between.
     fn of(path: &Path) -> io::Result<Self> {
-        let has_grown =
-            |it: &io::Error| it.raw_os_error() == Some(ERROR_INSUFFICIENT_BUFFER as i32);
-        let mut readings = (1..READINGS).map(|_| Self::read(path));
-        readings.find(|it| !it.as_ref().is_err_and(has_grown)).unwrap_or_else(|| Self::read(path))
-    }
-
-    fn read(path: &Path) -> io::Result<Self> {
         let (path, mut found) = (wide_path(path)?, Self(ptr::null_mut()));
         // SAFETY: the path is terminated.
-        no_error(unsafe {
+        once_steady(|| unsafe {
             GetNamedSecurityInfoW(
                 path.as_ptr(),
                 SE_FILE_OBJECT,
@@ -218,15 +216,17 @@ impl Security {
                 _ => PROTECTED_DACL_SECURITY_INFORMATION,
             };
             let (parts, nobody) = (DACL_SECURITY_INFORMATION | inheriting, ptr::null_mut());
-            no_error(SetNamedSecurityInfoW(
-                path.as_ptr(),
-                SE_FILE_OBJECT,
-                parts,
-                nobody,
-                nobody,
-                list,
-                ptr::null(),
-            ))
+            once_steady(|| {
+                SetNamedSecurityInfoW(
+                    path.as_ptr(),
+                    SE_FILE_OBJECT,
+                    parts,
+                    nobody,
+                    nobody,
+                    list,
+                    ptr::null(),
+                )
+            })
         }
     }
 }
