@@ -34,6 +34,7 @@ over a keychain's home. The three regressions among them are kept, since the old
 | `stops/stopped_container_breaks_off_a_fetch` | [A closed connection](bugs/fetch_spends_its_tries_on_a_closed_connection.md) | 0 of 60 |
 | The audit's storms and theft | [Several](audit.md) | 0 of 75 |
 | `nor_by_saying_that_the_hub_has_moved`, new here | [A port that was reserved for UDP only, and a real hole behind it](bugs/hub_moved_to_a_place_that_accepts_connections.md) | Forced by a new test |
+| `processes_that_race_on_first_use_get_one_key` under Wine, new here | [An access list that grew as it was read](bugs/access_list_grows_as_it_is_read.md) | 0 of 299 |
 
 `make soak` also played the 63 Rust tests and 14 stories of real peers that were new in that work five times each, and its 26 browser tests three times, on a machine with a load of 70 to 120. None failed.
 That is far short of the hundreds of runs that would bound each near 1%.
@@ -43,6 +44,9 @@ One drill of the audit missed its ten seconds, at 11.4 s, while nine runs shared
 ## The schedule
 
 Some thirty tests of real peers had shared sixteen cores. Now `make test` has the machine, the stories and the browser have a half each, the quiet lanes run with nothing heavy beside them, and the attacks have all the cores again.
+
+A first run on this schedule shared the machine with many builds, and was stopped before its quiet lanes. Besides the hub that had moved, it failed two tests of an unfinished change to sentences, and one that made a bundle with the
+extent of evidence. A second took 37 minutes beside the outside check, and failed only the test under Wine.
 
 ## Leads that nobody has followed
 
