@@ -239,3 +239,11 @@ Someone who wrote none of the code checked the records with a script of their ow
 | 1. **A gate can stay shut for a minute** | Six laptops of 12,000. All seven replicas used the same hub, whose queue had drained 17 s before the end. | Not reproduced. By the code, a hub is waited for beyond 30 s while a long reply about any dossier is arriving. Word beside the reading waits for a gap between requests, and is asked only once. Those are the leads. To open the gate sooner would send text to someone whose removal the hub may hold. |
 | 2. **The peak's slowest tenth** | A tenth of the traced edits took over 40 s to reach their last member, though nine deliveries in ten took under 1.8 s | As before, "all" includes starved laptops. In the third run it was 50 s. |
 | 3. **A return costs seven times its limit** | 201 ms of processor, against 30, and then 72% of the wait is for a core | [No function has 3%](third-runs-waits.md#what-a-peer-costs). It needs fewer connections. |
+
+## The questions for the fifth run
+
+No run has told the program's delays from those of packing 40 laptops on a core, and the bug fixes of 0.5.0 were never timed. Only the full size has both the real hubs' crowds and the full dossiers.
+
+1. Where do the slowest hundred edits and returns spend their time: in the save, at the author's gate, on the way, or at the last laptop?
+2. How quick are dossiers whose members all have first call on the cores (`--favoured`), among the same hubs and faults?
+3. How many gates are shut at a given moment, and what does a replica say while it is late?

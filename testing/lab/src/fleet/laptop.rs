@@ -10,13 +10,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
+use rustix::process::setpriority_process;
 use serde_json::{Value, json};
 use tideline_harness::{Memory, Process, process};
 
 use super::{
     Machine, Person, Phase, Record, SECOND, Time, gauge,
     plan::{character, numbers_in},
-    record::{DoomedWork, Settled, SyncState},
+    record::{DoomedWork, Late, Settled, SyncState},
     spent::Sampler,
     watcher::{Replica, Watcher},
 };
@@ -26,6 +27,9 @@ use crate::{attack::is_marked, world::DOCUMENT};
 const LINGER: Time = 3 * SECOND;
 /// Digests are taken this long before their phase ends.
 const DIGEST_LEAD: Time = SECOND;
+const FAVOURED_NICENESS: i32 = -20;
+/// This often, a replica that has been owed an edit for half as long is asked how it stands.
+const LATE: Time = 8 * SECOND;
 const DIGEST_DIGITS: usize = 16;
 /// A history has at least one character for every so many operations.
 const OPERATIONS_PER_CHARACTER: usize = 4;
@@ -40,6 +44,7 @@ enum Chore<'a> {
     CountCopies(&'a Replica, Phase),
     TakeDigest(&'a Replica, Phase),
     MeasureCost,
+    ExplainIfLate(&'a Replica),
     Audit(&'a Replica),
     ShowDoomedWork(&'a Replica),
 }
@@ -53,9 +58,13 @@ struct Laptop<'a> {
 /// Plays what is left of a person's part.
 pub fn live(machine: &Machine, person: Person) -> Result<()> {
     let plan = &machine.plan;
+    if plan.is_favoured(person) {
+        // On Linux this is for one thread, and for the threads and processes that it starts.
+        setpriority_process(None, FAVOURED_NICENESS).context("cannot favour a peer")?;
+    }
     let replica = |&dossier: &usize| {
         let path = format!("/dossiers/{}", plan.found(dossier)?.dossier().id());
-        Ok(Replica { dossier, path, changed_at: AtomicU32::new(0) })
+        Ok(Replica { dossier, path, changed_at: AtomicU32::new(0), owed_since: Time::MAX.into() })
     };
     let replicas = plan.cast.dossiers_of[person].iter().map(replica).collect::<Result<Vec<_>>>()?;
     let agenda = agenda(machine, person, &replicas);
@@ -96,6 +105,8 @@ fn agenda<'a>(machine: &Machine, me: Person, replicas: &'a [Replica]) -> Vec<(Ti
             agenda
                 .push((timetable.span(phase).end - DIGEST_LEAD, Chore::TakeDigest(replica, phase)));
         }
+        let looks = (rand::rng().random_range(0..LATE)..timetable.audit()).step_by(LATE as usize);
+        agenda.extend(looks.map(|at| (at, Chore::ExplainIfLate(replica))));
         agenda.push((timetable.audit(), Chore::Audit(replica)));
         let is_founder = plan.cast.dossiers[replica.dossier].members[0] == me;
         if is_founder && plan.removals_in(replica.dossier).next().is_some() {
@@ -153,19 +164,24 @@ impl<'a> Laptop<'a> {
     }
 
     /// Does each chore at its time. An editor sends a keystroke without waiting for the last to be
-    /// saved, so each has a thread of its own, and waits for no other chore either.
+    /// saved, so each has a thread of its own, and waits for no other chore either. Nor does a
+    /// question to a late replica hold up a removal.
     fn follow(&self, agenda: Vec<(Time, Chore)>) {
         let machine = self.machine;
         let (keystrokes, others): (Vec<_>, Vec<_>) =
             agenda.into_iter().partition(|(_, chore)| matches!(chore, Chore::Type(..)));
+        let (looks, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|(_, chore)| matches!(chore, Chore::ExplainIfLate(_)));
         let perform = |chore| machine.expect(self.person, self.perform(chore));
         thread::scope(|scope| {
-            scope.spawn(|| {
-                for (at, chore) in others {
-                    machine.sleep_until(at);
-                    perform(chore);
-                }
-            });
+            for chores in [looks, others] {
+                scope.spawn(move || {
+                    for (at, chore) in chores {
+                        machine.sleep_until(at);
+                        perform(chore);
+                    }
+                });
+            }
             for (at, keystroke) in keystrokes {
                 machine.sleep_until(at);
                 scope.spawn(move || perform(keystroke));
@@ -188,6 +204,7 @@ impl<'a> Laptop<'a> {
             Chore::CountCopies(replica, phase) => Some(self.copies(replica, phase)?),
             Chore::TakeDigest(replica, phase) => Some(self.digest(replica, phase)?),
             Chore::MeasureCost => self.cost(),
+            Chore::ExplainIfLate(replica) => self.lateness(replica),
             Chore::Audit(replica) => Some(self.audit(replica)?),
             Chore::ShowDoomedWork(replica) => {
                 Some(Record::Shown { dossier: replica.dossier, shown: self.doomed_work(replica)? })
@@ -210,7 +227,7 @@ impl<'a> Laptop<'a> {
             signed => signed?["name"].as_str().context("the edit has no name")?.to_owned(),
         };
         let delay = self.machine.now().saturating_sub(keystroke.at);
-        Ok(Some(Record::Saved { dossier, edit, name, delay }))
+        Ok(Some(Record::Saved { dossier, edit, person: self.person, at: keystroke.at, name, delay }))
     }
 
     fn remove(&self, replica: &Replica, removal: usize) -> Result<Option<Record>> {
@@ -244,7 +261,25 @@ impl<'a> Laptop<'a> {
         let partners = status["peers"].as_array().context("the status lists no peers")?;
         let sum = |field| partners.iter().filter_map(|partner| partner[field].as_u64()).sum();
         let (new, duplicates) = (sum("received"), sum("duplicates"));
-        Ok(Record::Copies { phase, person: self.person, new, duplicates })
+        let awaits_hubs = status["awaits_hubs"] == true;
+        Ok(Record::Copies { phase, person: self.person, new, duplicates, awaits_hubs })
+    }
+
+    fn lateness(&self, replica: &Replica) -> Option<Record> {
+        let at = self.machine.now();
+        let behind = at.checked_sub(replica.owed_since.load(Ordering::Relaxed))?;
+        if behind < LATE / 2 {
+            return None;
+        }
+        let status = self.get(replica, "status?digest=false").ok()?;
+        Some(Record::Late(Late {
+            person: self.person,
+            dossier: replica.dossier,
+            at,
+            behind,
+            answered: self.machine.now().saturating_sub(at),
+            state: SyncState::of(&status),
+        }))
     }
 
     fn digest(&self, replica: &Replica, phase: Phase) -> Result<Record> {

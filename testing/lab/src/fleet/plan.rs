@@ -125,6 +125,12 @@ impl Plan {
         self.removals_in(dossier).any(|(_, removal)| removal.who == person)
     }
 
+    /// Whether someone's peer has first call on the cores.
+    pub fn is_favoured(&self, person: Person) -> bool {
+        !self.cast.adversaries.contains(&person)
+            && self.cast.dossiers_of[person].iter().any(|it| self.workload.favoured.contains(it))
+    }
+
     /// A dossier's revocations, with their numbers.
     pub fn removals_in(&self, dossier: usize) -> impl Iterator<Item = (usize, &Removal)> {
         let first = self.removals.partition_point(|removal| removal.dossier < dossier);

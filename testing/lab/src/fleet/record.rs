@@ -22,7 +22,7 @@ pub enum Record {
     /// A machine began, or began again after losing power.
     Began { workload: Workload, machine: usize, machines: usize },
     /// A peer acknowledged an edit, this long after it was due to be typed.
-    Saved { dossier: usize, edit: usize, name: String, delay: Time },
+    Saved { dossier: usize, edit: usize, person: Person, at: Time, name: String, delay: Time },
     /// Something failed that should not have.
     Trouble { person: Person, at: Time, cause: String },
     /// Edits that were typed in this second were shown to collaborators who were online.
@@ -39,8 +39,10 @@ pub enum Record {
     Enforced { removal: usize, person: Person, delay: Time },
     /// A replica shows all that was typed before its laptop was opened.
     CaughtUp(CaughtUp),
-    /// What a replica's present partners have sent it.
-    Copies { phase: Phase, person: Person, new: u64, duplicates: u64 },
+    /// What a replica's present partners have sent it, and whether it waits for a hub before it sends.
+    Copies { phase: Phase, person: Person, new: u64, duplicates: u64, awaits_hubs: bool },
+    /// A replica has been owed an edit for some seconds.
+    Late(Late),
     /// A replica at the end of a quiet phase.
     Settled(Settled),
     /// At the end, how many of a peer's acknowledged edits it does not hold, and how many it does
@@ -84,6 +86,23 @@ pub struct CaughtUp {
     pub spent: Spent,
     /// Whether the laptop was closed before it had, which makes `delay` the least that it took.
     pub was_closed_first: bool,
+}
+
+/// How a replica stood while an edit was overdue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Late {
+    /// Whose it is.
+    pub person: Person,
+    /// Of which dossier.
+    pub dossier: usize,
+    /// When it was asked.
+    pub at: Time,
+    /// How long it had then been owed the edit.
+    pub behind: Time,
+    /// How long it took to answer.
+    pub answered: Time,
+    /// What it said.
+    pub state: SyncState,
 }
 
 /// What a replica was owed, and still lacked at the end of a stay.

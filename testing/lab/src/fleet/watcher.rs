@@ -32,6 +32,8 @@ pub(super) struct Replica {
     /// Its path in the API.
     pub path: String,
     pub changed_at: AtomicU32,
+    /// When the first edit that it lacks is typed, or when it was opened if that is later.
+    pub owed_since: AtomicU32,
 }
 
 impl Replica {
@@ -115,6 +117,7 @@ impl<'a> Watcher<'a> {
 
     /// Watches until the stay is over and the peer has gone.
     pub fn watch(mut self) {
+        self.note_debt();
         while self.machine.now() < self.stay.end {
             // The peer hangs up on an editor that falls behind, which then reads the text afresh.
             _ = self.follow();
@@ -152,6 +155,7 @@ impl<'a> Watcher<'a> {
                 self.arrived(number, now);
             }
         }
+        self.note_debt();
         let (plan, dossier) = (&self.machine.plan, self.replica.dossier);
         let shape = &plan.cast.dossiers[dossier];
         let settings = plan.workload.hubs_of(dossier).count();
@@ -166,6 +170,11 @@ impl<'a> Watcher<'a> {
             self.check_members(now)?;
         }
         Ok(())
+    }
+
+    fn note_debt(&self) {
+        let typed_at = self.awaited.first().map_or(Time::MAX, |&it| self.edits[it].at);
+        self.replica.owed_since.store(typed_at.max(self.stay.start), Ordering::Relaxed);
     }
 
     fn check_members(&mut self, now: Time) -> Result<()> {

@@ -220,7 +220,7 @@ impl Evidence {
     }
 
     fn copies_among(&self, during: Phase, is_counted: impl Fn(Person) -> bool) -> Option<f64> {
-        let counts = matching!(self, Record::Copies { phase, person, new, duplicates }
+        let counts = matching!(self, Record::Copies { phase, person, new, duplicates, .. }
             if *phase == during && is_counted(*person) => (new, duplicates));
         let (new, duplicates) = counts.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         (new > 0).then(|| (new + duplicates) as f64 / new as f64)
