@@ -10,7 +10,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use rustix::process::setpriority_process;
 use serde_json::{Value, json};
 use tideline_harness::{Memory, Process, process};
 
@@ -27,7 +26,6 @@ use crate::{attack::is_marked, world::DOCUMENT};
 const LINGER: Time = 3 * SECOND;
 /// Digests are taken this long before their phase ends.
 const DIGEST_LEAD: Time = SECOND;
-const FAVOURED_NICENESS: i32 = -20;
 /// This often, a replica that has been owed an edit for half as long is asked how it stands.
 const LATE: Time = 8 * SECOND;
 const DIGEST_DIGITS: usize = 16;
@@ -58,10 +56,6 @@ struct Laptop<'a> {
 /// Plays what is left of a person's part.
 pub fn live(machine: &Machine, person: Person) -> Result<()> {
     let plan = &machine.plan;
-    if plan.is_favoured(person) {
-        // On Linux this is for one thread, and for the threads and processes that it starts.
-        setpriority_process(None, FAVOURED_NICENESS).context("cannot favour a peer")?;
-    }
     let replica = |&dossier: &usize| {
         let path = format!("/dossiers/{}", plan.found(dossier)?.dossier().id());
         Ok(Replica { dossier, path, changed_at: AtomicU32::new(0), owed_since: Time::MAX.into() })
@@ -227,7 +221,14 @@ impl<'a> Laptop<'a> {
             signed => signed?["name"].as_str().context("the edit has no name")?.to_owned(),
         };
         let delay = self.machine.now().saturating_sub(keystroke.at);
-        Ok(Some(Record::Saved { dossier, edit, person: self.person, at: keystroke.at, name, delay }))
+        Ok(Some(Record::Saved {
+            dossier,
+            edit,
+            person: self.person,
+            at: keystroke.at,
+            name,
+            delay,
+        }))
     }
 
     fn remove(&self, replica: &Replica, removal: usize) -> Result<Option<Record>> {

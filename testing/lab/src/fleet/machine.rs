@@ -76,7 +76,7 @@ impl Machine {
     }
 
     pub fn address_of(&self, person: Person) -> SocketAddr {
-        let port = self.port + 1 + (person / self.hosts.len()) as u16;
+        let port = self.port + 1 + self.plan.places[person].rank as u16;
         (self.hosts[self.plan.machine_of(person)], port).into()
     }
 

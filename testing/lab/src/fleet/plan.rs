@@ -11,7 +11,10 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 
-use super::{Cast, Person, Phase, SECOND, Time, Timetable, Workload};
+use super::{
+    Cast, Person, Phase, SECOND, Time, Timetable, Workload,
+    places::{self, Place},
+};
 use crate::world::zipf;
 
 /// The share of laptops that are closed, and the share that opens each second as others close.
@@ -69,6 +72,8 @@ pub struct Plan {
     pub timetable: Timetable,
     /// Who is in which dossier.
     pub cast: Cast,
+    /// Where each person's peer runs.
+    pub places: Vec<Place>,
     /// When each person's laptop is open. The last stay never ends.
     pub stays: Vec<Vec<Range<Time>>>,
     /// Who is frozen while revocations are withheld.
@@ -94,9 +99,11 @@ impl Plan {
     /// Works it out.
     pub fn new(workload: Workload, machines: usize) -> Result<Self> {
         let random = &mut ChaCha8Rng::seed_from_u64(workload.seed);
+        let cast = workload.cast(random)?;
         let mut plan = Self {
             timetable: Timetable::new(&workload),
-            cast: workload.cast(random)?,
+            places: places::assign(&cast, machines, workload.roomy)?,
+            cast,
             stays: vec![Vec::new(); workload.people],
             keystrokes: vec![Vec::new(); workload.dossiers + 1],
             withholders: BTreeSet::new(),
@@ -112,7 +119,7 @@ impl Plan {
 
     /// The machine of a person's peer.
     pub fn machine_of(&self, person: Person) -> usize {
-        person % self.machines
+        self.places[person].machine
     }
 
     /// Whether a machine is in the first third, which the split cuts off.
@@ -123,12 +130,6 @@ impl Plan {
     /// Whether someone is, at some time, to be removed from a dossier.
     pub fn is_doomed(&self, person: Person, dossier: usize) -> bool {
         self.removals_in(dossier).any(|(_, removal)| removal.who == person)
-    }
-
-    /// Whether someone's peer has first call on the cores.
-    pub fn is_favoured(&self, person: Person) -> bool {
-        !self.cast.adversaries.contains(&person)
-            && self.cast.dossiers_of[person].iter().any(|it| self.workload.favoured.contains(it))
     }
 
     /// A dossier's revocations, with their numbers.

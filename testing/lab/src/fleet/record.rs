@@ -80,8 +80,14 @@ pub struct CaughtUp {
     pub ready: Time,
     /// Until the text that it already held had been read.
     pub loaded: Time,
+    /// Until it held as many operations as the dossier had when the morning began.
+    pub had_history: Option<Time>,
+    /// Until it showed the last to come of the edits that were typed before, and which that was.
+    pub last_edit: Option<(Time, usize)>,
     /// Until it had caught up.
     pub delay: Time,
+    /// The edits that were typed before, and had not come by then.
+    pub lacked: Vec<usize>,
     /// What the whole peer had done by then.
     pub spent: Spent,
     /// Whether the laptop was closed before it had, which makes `delay` the least that it took.

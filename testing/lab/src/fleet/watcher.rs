@@ -73,6 +73,8 @@ pub(super) struct Watcher<'a> {
     /// When the peer's API first answered, and when it first gave the text.
     ready_at: Time,
     loaded_at: Option<Time>,
+    had_history: Option<Time>,
+    last_edit: Option<(Time, usize)>,
 }
 
 impl<'a> Watcher<'a> {
@@ -105,6 +107,8 @@ impl<'a> Watcher<'a> {
             is_caught_up: !is_owed,
             ready_at: machine.now(),
             loaded_at: None,
+            had_history: None,
+            last_edit: None,
             machine,
             api,
             sampler,
@@ -153,6 +157,9 @@ impl<'a> Watcher<'a> {
         for number in notice.text.iter().flat_map(|change| numbers_in(&change.insert)) {
             if self.awaited.remove(&number) {
                 self.arrived(number, now);
+                if self.edits[number].at < self.stay.start {
+                    self.last_edit = Some((now.saturating_sub(self.stay.start), number));
+                }
             }
         }
         self.note_debt();
@@ -160,16 +167,21 @@ impl<'a> Watcher<'a> {
         let shape = &plan.cast.dossiers[dossier];
         let settings = plan.workload.hubs_of(dossier).count();
         let grants = shape.members.len() + shape.absent;
-        let has_history = notice.operations > shape.operations + grants + settings;
-        if has_history
-            && self.awaited.first().is_none_or(|&it| self.edits[it].at >= self.stay.start)
-        {
-            self.caught_up(now);
+        if notice.operations > shape.operations + grants + settings {
+            self.had_history.get_or_insert(now.saturating_sub(self.stay.start));
+            if self.lacked().next().is_none() {
+                self.caught_up(now);
+            }
         }
         if notice.permissions && !self.unenforced.is_empty() {
             self.check_members(now)?;
         }
         Ok(())
+    }
+
+    /// The edits that were typed before this stay, and have not been shown.
+    fn lacked(&self) -> impl Iterator<Item = usize> {
+        self.awaited.iter().copied().take_while(|&it| self.edits[it].at < self.stay.start)
     }
 
     fn note_debt(&self) {
@@ -240,7 +252,10 @@ impl<'a> Watcher<'a> {
                 at,
                 ready: self.ready_at.saturating_sub(at),
                 loaded: self.loaded_at.unwrap_or(now).saturating_sub(at),
+                had_history: self.had_history,
+                last_edit: self.last_edit,
                 delay: now.saturating_sub(at),
+                lacked: self.lacked().collect(),
                 spent: self.sampler.finish_one(),
                 was_closed_first: now >= self.stay.end,
             }));

@@ -76,10 +76,10 @@ pub struct Workload {
     /// Multiplies the length of every phase
     #[arg(long, default_value_t = 1.0)]
     pub pace: f64,
-    /// Gives the members of these dossiers, by rank from 0, first call on the cores, as if each had its own. It needs root
-    #[arg(long, value_delimiter = ',')]
+    /// How many of the machines hold only the members of the second busiest dossier. That sample shows what crowding costs the others
+    #[arg(long, default_value_t = 0)]
     #[serde(default)]
-    pub favoured: Vec<usize>,
+    pub roomy: usize,
 }
 
 /// A dossier as it is when the morning begins.

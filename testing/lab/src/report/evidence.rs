@@ -44,6 +44,22 @@ impl Delays {
     }
 }
 
+/// An edit that was followed to every collaborator who was online.
+pub struct Trace {
+    /// When it was due to be typed. The delays count from then.
+    pub at: Time,
+    pub dossier: usize,
+    pub saved: Option<Time>,
+    /// When it came to whom, in order. There is at least one.
+    pub arrivals: Vec<(Time, Person)>,
+}
+
+impl Trace {
+    pub fn last(&self) -> (Time, Person) {
+        self.arrivals[self.arrivals.len() - 1]
+    }
+}
+
 /// What some peers used in some time.
 #[derive(Default)]
 pub struct Usage {
@@ -66,7 +82,9 @@ pub struct Evidence {
     /// Until a traced edit had reached every collaborator who was online. Where it never came, that is the
     /// time until the laptop closed or the run ended, which is the least that it took.
     pub spreads: Delays,
-    /// The same, counted from when it was saved and not from when it was due to be typed.
+    /// Those edits, each with its arrivals.
+    pub traces: Vec<Trace>,
+    /// Their spreads, counted from when each was saved and not from when it was due to be typed.
     pub spreads_since_saved: Delays,
     /// Until they all enforced a revocation.
     pub removals: Delays,
@@ -104,9 +122,13 @@ impl Evidence {
         let revoked = |removal: usize| {
             Ok::<_, anyhow::Error>((plan.removals.get(removal).context(OTHER_PLAN)?.at, removal))
         };
+        let acknowledged = BTreeSet::from_iter(records.iter().filter_map(|record| match record {
+            Record::Saved { dossier, edit, .. } => Some((*dossier, *edit)),
+            _ => None,
+        }));
+        let mut traces = BTreeMap::<_, Vec<_>>::new();
         let (mut missed_edits, mut missed_removals) = (vec![], vec![]);
         let mut saves = vec![];
-        let mut spreads = vec![];
         let mut removals = vec![];
         let mut catch_ups = vec![];
         let (mut arrivals, mut others) = (BTreeMap::<_, Histogram>::new(), Vec::new());
@@ -115,8 +137,8 @@ impl Evidence {
                 Record::Arrivals { second, delays } => {
                     arrivals.entry(second).or_default().merge(&delays);
                 }
-                Record::Arrival { dossier, edit, delay, .. } => {
-                    spreads.push((typed(dossier, edit)?, delay));
+                Record::Arrival { dossier, edit, person, delay } => {
+                    traces.entry(typed(dossier, edit)?).or_default().push((delay, person));
                 }
                 Record::Saved { dossier, edit, delay, .. } => {
                     saves.push((typed(dossier, edit)?, delay));
@@ -124,12 +146,16 @@ impl Evidence {
                 Record::Enforced { removal, delay, .. } => {
                     removals.push((revoked(removal)?, delay))
                 }
-                Record::NeverCame(lack) => {
+                Record::NeverCame(mut lack) => {
+                    lack.edits.retain(|&it| acknowledged.contains(&(lack.dossier, it)));
                     for &edit in &lack.edits {
                         let (at, which) = typed(lack.dossier, edit)?;
                         missed_edits.push((at, lack.at - at));
                         if plan.keystrokes[lack.dossier][edit].is_traced {
-                            spreads.push(((at, which), lack.at - at));
+                            traces
+                                .entry((at, which))
+                                .or_default()
+                                .push((lack.at - at, lack.person));
                         }
                     }
                     for &removal in &lack.removals {
@@ -137,26 +163,35 @@ impl Evidence {
                         missed_removals.push((at, lack.at - at));
                         removals.push(((at, which), lack.at - at));
                     }
-                    others.push(Record::NeverCame(lack));
+                    if !(lack.edits.is_empty() && lack.removals.is_empty()) {
+                        others.push(Record::NeverCame(lack));
+                    }
                 }
-                Record::CaughtUp(replica) => catch_ups.push(replica),
+                Record::CaughtUp(replica) => {
+                    catch_ups.push(owed_only_saved(replica, &acknowledged))
+                }
                 other => others.push(other),
             }
         }
         let saved_after = BTreeMap::from_iter(saves.iter().copied());
-        let since_saved = spreads.iter().filter_map(|&(edit, delay)| {
-            Some((edit, delay.saturating_sub(*saved_after.get(&edit)?)))
-        });
+        let traces = Vec::from_iter(traces.into_iter().map(|(edit, mut arrivals)| {
+            arrivals.sort_unstable();
+            let (at, (dossier, _)) = edit;
+            Trace { at, dossier, saved: saved_after.get(&edit).copied(), arrivals }
+        }));
+        let since_saved =
+            traces.iter().filter_map(|it| Some((it.at, it.last().0.saturating_sub(it.saved?))));
         catch_ups.sort_by_key(|it| (it.at, it.person, Reverse(it.delay)));
         catch_ups.dedup_by_key(|it| (it.at, it.person));
         Ok(Self {
-            spreads_since_saved: Delays::slowest(since_saved),
+            spreads_since_saved: Delays(since_saved.collect()),
             plan,
             records: others,
             arrivals,
-            acknowledged: saves.iter().map(|&((_, edit), _)| edit).collect(),
+            acknowledged,
             saves: Delays::slowest(saves.into_iter()),
-            spreads: Delays::slowest(spreads.into_iter()),
+            spreads: Delays(traces.iter().map(|it| (it.at, it.last().0)).collect()),
+            traces,
             removals: Delays::slowest(removals.into_iter()),
             missed_edits: Delays(missed_edits),
             missed_removals: Delays(missed_removals),
@@ -259,6 +294,19 @@ impl Evidence {
         let percent = |which: usize| gauges.iter().map(|it| (it[which] * 100.0) as u32).collect();
         (percent(0), percent(1))
     }
+}
+
+/// An edit whose author lost power before it was saved is owed to nobody, but a receiver cannot know that.
+fn owed_only_saved(mut replica: CaughtUp, acknowledged: &BTreeSet<(usize, usize)>) -> CaughtUp {
+    let is_saved = |&edit: &usize| acknowledged.contains(&(replica.dossier, edit));
+    if let Some(had_history) = replica.had_history
+        && !replica.lacked.is_empty()
+        && !replica.lacked.iter().any(is_saved)
+    {
+        replica.delay = replica.last_edit.map_or(had_history, |(shown, _)| shown.max(had_history));
+        replica.was_closed_first = false;
+    }
+    replica
 }
 
 const OTHER_PLAN: &str = "the records were made by a version of the lab with another plan";

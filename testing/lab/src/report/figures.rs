@@ -1,14 +1,17 @@
 //! What was run, and what was measured in each phase.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde_json::{Value, json};
 
 use super::{
     evidence::{Evidence, matching},
-    waits,
+    slowest, waits,
 };
-use crate::fleet::{Histogram, Phase, Record, SECOND, record::Settled};
+use crate::fleet::{Histogram, Phase, Record, SAMPLE, SECOND, Time, record::Settled};
 
 /// The most replicas whose state is shown for one phase.
 const EXAMPLES: usize = 12;
@@ -45,6 +48,8 @@ pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
     let saves = evidence.saves.during(&span);
     let (processors, memory) = evidence.load(&span);
     let (usage, arrivals) = (evidence.usage(&span), evidence.arrivals(&span));
+    let crowded = evidence.plan.places.iter().filter(|it| !it.is_roomy);
+    let crowded = BTreeSet::from_iter(crowded.map(|it| it.machine));
     json!({
         "phase": phase.to_string(),
         "edits_a_minute": saves.total() * u64::from(60 * SECOND) / span.len() as u64,
@@ -60,16 +65,47 @@ pub fn of_phase(evidence: &Evidence, phase: Phase) -> Value {
         "differing": differing(evidence, phase),
         "caught_up": spread(&evidence.catch_ups.during(&span)),
         "returns": waits::of_returns(evidence, &span),
+        "slowest_edits": slowest::edits(evidence, &span),
+        "slowest_returns": slowest::returns(evidence, &span),
+        "roomy": roomy(evidence, &span),
+        "never_saved": never_saved(evidence, &span),
+        "awaiting_hubs": matching!(evidence,
+            Record::Copies { phase: it, awaits_hubs: true, .. } if *it == phase => ()).count(),
         "copies": evidence.copies(phase),
         "copies_in_step": evidence.copies_in_step(phase),
         "processor_ms_a_delivery": usage.processor_ms / arrivals.total() as f64,
         "percent_of_a_core_a_peer": usage.processor_ms / usage.peer_seconds / 10.0,
         "datagrams_a_second_a_peer": usage.datagrams / usage.peer_seconds,
         "processors": spread(&processors),
-        "cores": waits::of_cores(evidence, &span),
+        "cores": waits::of_cores(evidence, &span, |it| crowded.contains(&it)),
         "memory": spread(&memory),
         "network": network(evidence, phase),
     })
+}
+
+/// How the dossier fared whose members had the roomy machines.
+fn roomy(evidence: &Evidence, span: &Range<Time>) -> Option<Value> {
+    let plan = Some(&evidence.plan).filter(|it| it.workload.roomy > 0)?;
+    let edits = evidence.traces.iter().filter(|it| it.dossier == SAMPLE && span.contains(&it.at));
+    let returns = evidence.returns.iter();
+    let returns = Vec::from_iter(
+        returns.filter(|it| plan.places[it.person].is_roomy && span.contains(&it.at)),
+    );
+    Some(json!({
+        "reached_all": spread(&edits.map(|it| it.last().0).collect()),
+        "caught_up": spread(&returns.iter().map(|it| it.delay).collect()),
+        "returns": waits::describe(evidence, &returns),
+    }))
+}
+
+/// The edits that should have been saved, and whose authors had no answer.
+fn never_saved(evidence: &Evidence, span: &Range<Time>) -> usize {
+    let dossiers = evidence.plan.keystrokes.iter().enumerate();
+    let edits = dossiers.flat_map(|(dossier, edits)| {
+        (0..).zip(edits).map(move |(number, edit)| ((dossier, number), edit))
+    });
+    let due = edits.filter(|(_, edit)| edit.is_timed && span.contains(&edit.at));
+    due.filter(|(which, _)| !evidence.acknowledged.contains(which)).count()
 }
 
 /// The replicas that were out of step at the end of a quiet phase.

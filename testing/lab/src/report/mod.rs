@@ -8,6 +8,7 @@ mod figures;
 mod plots;
 mod promises;
 mod removals;
+mod slowest;
 mod targets;
 mod verdict;
 mod waits;

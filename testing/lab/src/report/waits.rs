@@ -18,11 +18,14 @@ pub fn of_returns(evidence: &Evidence, span: &Range<Time>) -> Option<Value> {
     Some(json!({"first_nine_tenths": describe(evidence, head)?, "tail": describe(evidence, tail)}))
 }
 
-/// The percentage of all processors' time that went to each state in a span.
-pub fn of_cores(evidence: &Evidence, span: &Range<Time>) -> Value {
-    let gauges = Vec::from_iter(
-        matching!(evidence, Record::Gauge { at, cores, .. } if span.contains(at) => cores.0),
-    );
+/// The percentage of some machines' time that went to each state in a span.
+pub fn of_cores(
+    evidence: &Evidence,
+    span: &Range<Time>,
+    is_chosen: impl Fn(usize) -> bool,
+) -> Value {
+    let gauges = Vec::from_iter(matching!(evidence, Record::Gauge { machine, at, cores, .. }
+            if span.contains(at) && is_chosen(*machine) => cores.0));
     let total = gauges.iter().flatten().sum::<u64>().max(1);
     let percent = |state: usize| 100 * gauges.iter().map(|it| it[state]).sum::<u64>() / total;
     let states = CORE_STATES.iter().enumerate();
@@ -30,7 +33,7 @@ pub fn of_cores(evidence: &Evidence, span: &Range<Time>) -> Value {
 }
 
 /// Times are means, in milliseconds.
-fn describe(evidence: &Evidence, returns: &[&CaughtUp]) -> Option<Value> {
+pub fn describe(evidence: &Evidence, returns: &[&CaughtUp]) -> Option<Value> {
     let (plan, count) = (&evidence.plan, returns.len() as u64);
     if returns.is_empty() {
         return None;
