@@ -191,6 +191,8 @@ pub const UNLEASED_REPLY_BYTES: usize = 16 << 10;
 pub const LEASED_BYTES: usize = 32 << 20;
 /// and those of one host.
 pub const HOST_LEASED_BYTES: usize = 8 << 20;
+/// Of each, one part in this many is kept for word of removals.
+pub const LEASED_PARTS_BY_WORD: usize = 4;
 /// When a lease lapses.
 pub const LEASE: Duration = Duration::from_secs(4);
 

@@ -40,6 +40,8 @@ pub const BACKLOG_BYTES: usize = 768 * KIB;
 pub const ALARMED_BODIES_BYTES: usize = 32 * KIB;
 /// A page of urgent parcels alone ends with the one that takes it past this many bytes.
 pub const WORD_PAGE_BYTES: usize = 256 * KIB;
+/// How many bodies of those are fetched at first, which is the three sizes of one post.
+pub(crate) const FIRST_WORD_BODIES: usize = 3;
 /// On any other page, a body of at most this size comes with its label.
 pub const SMALL_BODY_BYTES: usize = 8 * KIB;
 /// Larger bodies come with their labels only if all of a page's together are no more than this.

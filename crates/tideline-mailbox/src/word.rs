@@ -11,10 +11,13 @@ use tideline_core::{OpId, Role};
 use tideline_sync::{Disk, Millis, Replica};
 
 use crate::{
-    Bookmark, Mailbox, Opened,
+    Bookmark, Draft, Mailbox, Opened,
     collecting::Collector,
-    sealer::{Contents, Received},
-    wire::{Collect, Cursor, Reply, Request, poster_hint},
+    known::Known,
+    limits,
+    sealer::{Body, Contents, Drafted, Received},
+    visit::fill_in,
+    wire::{Audience, Collect, Cursor, Reply, Request, poster_hint},
 };
 
 /// How many times the user has removed or demoted someone who has been an admin.
@@ -53,39 +56,146 @@ impl Bookmark {
     }
 }
 
-impl Mailbox {
-    /// Holds the notices in the reply to what was `asked`, and says whether every removal that was waiting
-    /// is now enforced. The host should then act on the replica's events, and make its notices durable.
-    pub fn take_word<D: Disk>(
+/// What an [`Inquiry`] has found, or needs next.
+#[derive(Debug)]
+pub enum Finding {
+    /// Every removal that was waiting when it began is enforced.
+    Heard,
+    /// Seal and send this, and give the reply to [`Inquiry::advance`].
+    Ask(Draft),
+    /// The hub has no more to tell, but a colleague may bring what is lacking. Advance it again later.
+    Lacking,
+    /// Only a visit can say.
+    Doubt,
+}
+
+/// The hearing of all the word in one mailbox, however many pages and bodies that takes.
+#[derive(Debug)]
+pub struct Inquiry {
+    asked: Bookmark,
+    /// Where the next page begins, if there is one.
+    next: Option<Cursor>,
+    /// The parcels that name a removal which is not held, or whose poster is a stranger.
+    unheard: Vec<Received>,
+    /// The size of the ledger when those were last tried, unless a reply has come since.
+    tried_at: Option<usize>,
+    requests: u32,
+    fetches: u32,
+}
+
+impl Inquiry {
+    /// One that begins with the reply to what has been `asked`.
+    pub fn new(asked: Bookmark) -> Self {
+        Self { asked, next: None, unheard: Vec::new(), tried_at: None, requests: 0, fetches: 0 }
+    }
+
+    /// Holds the notices in a `reply`, and any earlier ones whose past has come. The host should then act on the
+    /// replica's events, and make its notices durable.
+    pub fn advance<D: Disk>(
         &mut self,
+        mailbox: &mut Mailbox,
         replica: &mut Replica<D>,
-        asked: &Bookmark,
-        reply: Opened,
+        reply: Option<Opened>,
         now: Millis,
-    ) -> bool {
-        let Contents::Page(page, _, parcels) = reply.0 else { return false };
+    ) -> Finding {
         if !replica.is_complete() || replica.is_damaged() {
-            return false;
+            return Finding::Doubt;
         }
-        let mut collector = Collector { mailbox: self, replica, now, now_s: page.now_s };
-        let is_asked_for = |collector: &Collector<D>| {
+        let is_sound = reply.is_none_or(|it| self.take_reply(it));
+        // No label is credited here, so the date does not matter.
+        let mut collector = Collector { mailbox, replica, now, now_s: 0 };
+        self.take_notices(&mut collector);
+        let may_ask = self.requests < limits::VISIT_ROUNDS;
+        if !is_sound
+            || !may_ask
+            || !self.may_conclude(&collector)
+            || self.unheard.len() > limits::PAGE_PARCELS
+        {
+            return Finding::Doubt;
+        }
+        match self.next_page().or_else(|| self.next_fetch(&collector)) {
+            Some(draft) => {
+                self.requests += 1;
+                Finding::Ask(Draft(draft))
+            }
+            None if self.unheard.is_empty() => Finding::Heard,
+            None => Finding::Lacking,
+        }
+    }
+
+    /// Says whether the reply leaves it possible to hear all.
+    fn take_reply(&mut self, reply: Opened) -> bool {
+        self.tried_at = None;
+        match reply.0 {
+            Contents::Page(page, _, mut parcels) if self.fetches == 0 => {
+                self.next = page.has_more.then_some(page.cursor);
+                let are_readable = parcels.iter().all(|it| it.contents.is_some());
+                let others = parcels.iter_mut().filter(|it| !it.holds_notices());
+                others.filter_map(|it| it.contents.as_mut()).for_each(|it| it.body = Body::Bad);
+                self.unheard.extend(parcels);
+                are_readable && !page.is_restart && !page.has_lost_any
+            }
+            Contents::Bodies(bodies) if self.fetches > 0 && !bodies.is_empty() => {
+                for (key, body, size_bytes) in bodies {
+                    fill_in(&mut self.unheard, key, body, size_bytes);
+                }
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// A stranger may be a new admin, whose grant is in a later parcel, or in a pack.
+    fn take_notices<D: Disk>(&mut self, collector: &mut Collector<D>) {
+        loop {
+            let ledger_size = collector.replica.dossier().permissions().ledger.len();
+            if self.tried_at.replace(ledger_size) == Some(ledger_size) {
+                return;
+            }
             let posters = collector.mailbox.posters(collector.replica);
-            move |parcel: &&Received| posters.contains(&poster_hint(parcel.poster))
-        };
-        collector.take_notices(parcels.iter().filter(is_asked_for(&collector)));
-        // A stranger may be a new admin, whose grant is in a pack.
-        let is_heard =
-            |parcel: &Received| parcel.contents.is_some() && !collector.lacks_removals(parcel);
-        let are_all_heard =
-            parcels.iter().filter(is_asked_for(&collector)).filter(|it| is_heard(it)).count()
-                == parcels.len();
+            let is_asked_for = |parcel: &Received| posters.contains(&poster_hint(parcel.poster));
+            collector.take_notices(self.unheard.iter().filter(|it| is_asked_for(it)));
+            self.unheard.retain(|it| !is_asked_for(it) || collector.lacks_removals(it));
+        }
+    }
+
+    fn may_conclude<D: Disk>(&self, Collector { mailbox, replica, .. }: &Collector<D>) -> bool {
         // A visit may have gone back meanwhile, or must now, for the parcels of someone who has turned out to be a member.
-        let is_unbroken = asked.cursor == Cursor::default()
-            || !self.must_rewind(replica)
-                && self.cursor.timeline == asked.cursor.timeline
-                && self.cursor.serial >= asked.cursor.serial;
-        let has_lost = page.is_restart || page.has_lost_any || self.gap.must_listen(replica);
-        let may_be_ousted = self.unseatings_left != count_unseatings(replica);
-        are_all_heard && is_unbroken && !has_lost && !page.has_more && !may_be_ousted
+        let is_unbroken = self.asked.cursor == Cursor::default()
+            || !mailbox.must_rewind(replica)
+                && mailbox.cursor.timeline == self.asked.cursor.timeline
+                && mailbox.cursor.serial >= self.asked.cursor.serial;
+        let may_be_ousted = mailbox.unseatings_left != count_unseatings(replica);
+        is_unbroken && !mailbox.gap.must_listen(replica) && !may_be_ousted
+    }
+
+    fn next_page(&self) -> Option<Drafted> {
+        let members = self.asked.members.clone();
+        let collect = Collect {
+            cursor: self.next?,
+            known_audience: members.as_ref().map(Audience::id).unwrap_or_default(),
+            is_urgent_only: true,
+            ..Collect::default()
+        };
+        Some(Drafted::Exchange {
+            parcels: Vec::new(),
+            slip: None,
+            is_urgent: false,
+            generation: 0,
+            posted_keys: Vec::new(),
+            collect: Box::new(collect),
+            members: members.unwrap_or_else(|| Audience::new([])),
+            known: Known::default(),
+        })
+    }
+
+    /// The latest post usually has all that the earlier ones do, so it goes first, and each fetch is twice the last.
+    fn next_fetch<D: Disk>(&mut self, collector: &Collector<D>) -> Option<Drafted> {
+        let posters = collector.mailbox.posters(collector.replica);
+        let parcels = self.unheard.iter().filter(|it| posters.contains(&poster_hint(it.poster)));
+        let wanted = parcels.rev().flat_map(|it| collector.wanted_bodies(it));
+        let wanted = Vec::from_iter(wanted.take(limits::FIRST_WORD_BODIES << self.fetches.min(8)));
+        self.fetches += u32::from(!wanted.is_empty());
+        (!wanted.is_empty()).then_some(Drafted::Fetch(wanted))
     }
 }

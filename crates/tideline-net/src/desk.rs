@@ -49,6 +49,8 @@ pub enum Lane {
     Alarms,
     /// To the mailboxes, on the way to leaving a change of permissions.
     Pressing,
+    /// For word of the removals in a mailbox, which waits for no visit.
+    Word,
     /// To a mailbox that may hold a removal, for which the caller's peers are waiting.
     Awaited,
     /// The request has the [hints](Hint) of the keys that the caller seeks, in order, or is empty if those
@@ -62,8 +64,15 @@ pub enum Lane {
 
 impl Lane {
     /// All of them, in order.
-    pub const ALL: [Self; 6] =
-        [Self::Alarms, Self::Pressing, Self::Awaited, Self::Roll, Self::Screen, Self::Rest];
+    pub const ALL: [Self; 7] = [
+        Self::Alarms,
+        Self::Pressing,
+        Self::Word,
+        Self::Awaited,
+        Self::Roll,
+        Self::Screen,
+        Self::Rest,
+    ];
 }
 
 /// What a laptop sends. It numbers its requests.

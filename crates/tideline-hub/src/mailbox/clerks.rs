@@ -1,9 +1,10 @@
-//! The threads that work on the store: one that writes, one for alarms, and a reader for each core.
+//! The threads that work on the store: one that writes, one for alarms, a reader for each core, and half as many for word.
 //!
 //! A laptop serves its colleagues after four seconds without word of removals. So alarms have a thread
-//! to themselves, and no read waits for the disk to sync a post.
+//! to themselves, word waits for no long page, and no read waits for the disk to sync a post.
 
 use std::{
+    iter::repeat_n,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Mutex, PoisonError},
     thread::{self, JoinHandle},
@@ -13,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use tideline_core::Key;
 use tideline_mailbox::{Reply, Request, wire::Alarms};
-use tideline_net::{Account, Charge};
+use tideline_net::{Account, Charge, desk::Lane};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{Caller, Store, part::Part, reader::Reader, turns::Turns};
@@ -51,6 +52,7 @@ type Queue<Q> = Turns<Job<Q>>;
 
 pub(crate) struct Clerks {
     alarms: Arc<Queue<Key>>,
+    words: Arc<Queue<Arc<Asked>>>,
     reads: Arc<Queue<Arc<Asked>>>,
     writes: Arc<Queue<Writing>>,
     inspector: Reader,
@@ -79,6 +81,7 @@ impl Clerks {
     pub fn start(mut store: Store, metrics: Arc<Metrics>) -> std::io::Result<Self> {
         let clerks = Self {
             alarms: Arc::new(Turns::new()),
+            words: Arc::new(Turns::new()),
             reads: Arc::new(Turns::new()),
             writes: Arc::new(Turns::new()),
             inspector: store.reader(),
@@ -91,8 +94,9 @@ impl Clerks {
                 job.way_back()(reader.alarms(job.question).map(|it| it.encode().to_vec().into()));
             }
         })?;
-        for _ in 0..crate::cores() {
-            let (queue, reader) = (clerks.reads.clone(), store.reader());
+        let for_word = repeat_n(&clerks.words, crate::cores() / 2);
+        for queue in for_word.chain(repeat_n(&clerks.reads, crate::cores())) {
+            let (queue, reader) = (queue.clone(), store.reader());
             clerks.hire("reader", move || {
                 while let Some(job) = queue.wait() {
                     let Asked { caller, request, .. } = &*job.question;
@@ -131,22 +135,22 @@ impl Clerks {
         self.writes.ask(caller, true, Writing::Chore(Box::new(read))).await
     }
 
-    /// The reply to a request, which is charged for until then. One that `is_pressing` leaves a removal, or
-    /// may bring one.
+    /// The reply to a request, which is charged for until then.
     pub async fn answer(
         &self,
         caller: Caller,
         request: Request,
-        is_pressing: bool,
+        lane: Lane,
         account: &Account,
         charge: Charge,
     ) -> Answer {
-        let is_adding = request.is_adding();
+        let (is_adding, is_pressing) = (request.is_adding(), lane <= Lane::Awaited);
         let _timer = if is_adding { &self.metrics.posts } else { &self.metrics.reads }.begin();
         let asked = Arc::new(Asked { caller, request, account: account.clone(), _charge: charge });
         let mut reply = None;
         if !is_adding {
-            reply = self.reads.ask(caller, is_pressing, asked.clone()).await;
+            let readers = if lane == Lane::Word { &self.words } else { &self.reads };
+            reply = readers.ask(caller, is_pressing, asked.clone()).await;
         }
         if reply.is_none() {
             reply = self.writes.ask(caller, is_pressing, Writing::Request(asked)).await;
@@ -192,6 +196,7 @@ impl Clerks {
 
     fn close(&self) {
         self.alarms.close();
+        self.words.close();
         self.reads.close();
         self.writes.close();
     }

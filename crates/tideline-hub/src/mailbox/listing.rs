@@ -310,7 +310,8 @@ impl Listing<'_> {
 
     fn add_parcel(&mut self, row: &Row, poster: Key, collect: &Collect) -> Result<()> {
         let body_size = if poster == self.caller { 0 } else { row.get::<_, u32>(9)? as usize };
-        self.bytes += if body_size <= SMALL_BODY_BYTES { body_size } else { 0 };
+        let may_come = body_size <= SMALL_BODY_BYTES && !collect.is_urgent_only;
+        self.bytes += if may_come { body_size } else { 0 };
         self.bodies.push(BodySize { bytes: body_size, is_urgent: row.get(10)? });
         let listed = self.listed(row, collect)?;
         self.page.parcels.push(listed);
@@ -373,20 +374,24 @@ impl Listing<'_> {
     }
 
     /// Adds the small bodies, and the large ones too if there is not much of those. Under an alarm that is news the
-    /// caller's peers are waiting, so only a few are added: those of urgent posts, and then the shortest.
+    /// caller's peers are waiting, so only a few are added: those of urgent posts, and then the shortest. Word has the latest.
     fn add_bodies(&mut self, mailbox: MailboxId, collect: &Collect, alarm: Alarm) -> Result<()> {
         let is_large = |it: &BodySize| it.bytes > SMALL_BODY_BYTES;
         let large = self.bodies.iter().filter(|it| is_large(it) && !it.is_urgent);
         let are_large_few = collect.is_all_or_none
             || large.map(|it| it.bytes).sum::<usize>() <= INLINE_BODIES_BYTES;
-        let is_alarmed = collect.known_alarm.is_some_and(|known| known != alarm);
+        let is_alarmed =
+            collect.is_urgent_only || collect.known_alarm.is_some_and(|known| known != alarm);
         let mut room = if is_alarmed { ALARMED_BODIES_BYTES } else { usize::MAX };
         let mut wanted = collect.body_bytes.map_or(usize::MAX, |it| it as usize);
         let mut bodies = Vec::from_iter(self.bodies.iter().zip(&mut self.page.parcels));
         bodies.retain(|(it, _)| it.bytes > 0 && (!is_large(it) || are_large_few && !it.is_urgent));
         // The caller has asked for word of those.
         bodies.retain(|(it, _)| !(collect.is_all_or_none && it.is_urgent));
-        bodies.sort_by_key(|(it, _)| (!it.is_urgent, it.bytes));
+        match collect.is_urgent_only {
+            true => bodies.reverse(),
+            false => bodies.sort_by_key(|(it, _)| (!it.is_urgent, it.bytes)),
+        }
         for (&BodySize { bytes, is_urgent }, listed) in bodies {
             if bytes <= room && (is_urgent || bytes <= wanted) {
                 (room, wanted) = (room - bytes, wanted - if is_urgent { 0 } else { bytes });

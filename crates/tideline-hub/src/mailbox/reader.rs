@@ -51,7 +51,8 @@ impl Reader {
             }
             Request::Exchange { mailbox, collect, .. } => {
                 let hearing = alarms::hearing(database, *mailbox, caller, collect.known_audience)?;
-                if !hearing.is_noted {
+                // Word must not wait for the writer, and a visit follows it.
+                if !hearing.is_noted && !collect.is_urgent_only {
                     return Ok(None);
                 }
                 let page =

@@ -17,9 +17,9 @@ use tideline_net::{
     Account, Budget, Charge, Key, Origin,
     desk::{self, Hint},
 };
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
-use super::{fair_queue::FairQueue, roll::Roll};
+use super::{fair_queue::FairQueue, lease::Pools, roll::Roll};
 use crate::{limits, sockets::Host};
 
 pub(crate) struct Clients {
@@ -59,7 +59,7 @@ pub(super) struct Client {
     /// Those to whom it has sent anything, or would have. They are told when it leaves.
     receivers: Mutex<HashSet<PublicKey>>,
     /// What its host may [lease](super::lease).
-    pub leases: Arc<Semaphore>,
+    pub leases: Pools,
     pub account: Account,
     queue: Mutex<(FairQueue<RelayToClientMsg>, Charge)>,
     /// Says that the queue has grown.
@@ -126,7 +126,7 @@ impl Clients {
         let neighbour = table.by_host.get(&host).and_then(|it| it.values().next());
         let leases = neighbour.map(|it| it.leases.clone());
         let client = Arc::new(Client {
-            leases: leases.unwrap_or_else(|| Arc::new(Semaphore::new(limits::HOST_LEASED_BYTES))),
+            leases: leases.unwrap_or_else(|| Pools::new(limits::HOST_LEASED_BYTES)),
             key,
             source,
             host,

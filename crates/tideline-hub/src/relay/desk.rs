@@ -18,9 +18,13 @@ use tideline_net::{
     Charge,
     desk::{self, FromDesk, Lane, ToDesk},
 };
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
-use super::{clients::Client, lease::Lease, roll};
+use super::{
+    clients::Client,
+    lease::{Lease, Pools},
+    roll,
+};
 use crate::{
     limits,
     mailbox::{Caller, Clerks},
@@ -31,7 +35,7 @@ use crate::{
 pub(crate) struct Office {
     clerks: Arc<Clerks>,
     metrics: Arc<Metrics>,
-    leases: Arc<Semaphore>,
+    leases: Pools,
 }
 
 pub(super) struct Desk {
@@ -122,7 +126,7 @@ impl Desk {
             let Some(Errand { stage, is_begun, .. }) = queue.front_mut() else { continue };
             // Between two short replies, a long one of a lower lane would fill the socket and the line.
             *is_begun |= !is_behind || lane < Lane::Screen;
-            is_behind |= matches!(lane, Lane::Awaited | Lane::Screen);
+            is_behind |= matches!(lane, Lane::Word | Lane::Awaited | Lane::Screen);
             if !*is_begun {
                 continue;
             }
@@ -164,7 +168,7 @@ fn packet(message: &FromDesk) -> RelayToClientMsg {
 
 impl Office {
     pub fn new(clerks: Arc<Clerks>, metrics: Arc<Metrics>) -> Self {
-        Self { clerks, metrics, leases: Arc::new(Semaphore::new(limits::LEASED_BYTES)) }
+        Self { clerks, metrics, leases: Pools::new(limits::LEASED_BYTES) }
     }
 
     async fn answer(
@@ -206,11 +210,11 @@ impl Office {
     ) -> Result<Bytes, Failure> {
         let (is_pressing, account) = (lane <= Lane::Awaited, &client.account);
         let unleased_bytes = limits::UNLEASED_REPLY_BYTES * if is_pressing { 4 } else { 1 };
-        let (pools, mut lease) = ([&client.leases, &self.leases], None);
+        let (pools, mut lease) = ([client.leases.of(lane), self.leases.of(lane)], None);
         loop {
             let request = Request::decode(frame).or(Err(Failure::Referred))?;
             let (is_adding, charge) = (request.is_adding(), account.charge(frame.len()));
-            let reply = self.clerks.answer(caller, request, is_pressing, account, charge).await;
+            let reply = self.clerks.answer(caller, request, lane, account, charge).await;
             let reply = reply.ok_or(Failure::Fatal)?;
             let bytes = reply.len();
             if is_adding || bytes <= unleased_bytes {

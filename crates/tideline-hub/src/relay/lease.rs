@@ -7,12 +7,32 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tideline_net::desk::Lane;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::timeout,
 };
 
 use crate::limits;
+
+/// What may be leased. Word has a part of its own, so that it never queues behind backlogs. Clones share both.
+#[derive(Clone)]
+pub(super) struct Pools {
+    word: Arc<Semaphore>,
+    rest: Arc<Semaphore>,
+}
+
+impl Pools {
+    pub fn new(bytes: usize) -> Self {
+        let word_bytes = bytes / limits::LEASED_PARTS_BY_WORD;
+        let [word, rest] = [word_bytes, bytes - word_bytes].map(|it| Arc::new(Semaphore::new(it)));
+        Self { word, rest }
+    }
+
+    pub fn of(&self, lane: Lane) -> &Arc<Semaphore> {
+        if lane == Lane::Word { &self.word } else { &self.rest }
+    }
+}
 
 /// Some of the bytes that a host may have on their way, and as many of all hosts'.
 pub(super) struct Lease([OwnedSemaphorePermit; 2]);

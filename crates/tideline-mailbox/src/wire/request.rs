@@ -57,7 +57,7 @@ pub struct Collect {
     /// The caller's alarm when they last collected everything, if they want to hear of removals first. Under
     /// another alarm their peers are waiting for the page, so it has few bodies.
     pub known_alarm: Option<Alarm>,
-    /// Only those of urgent posts, and none if the known alarm is the latest. The page's cursor then means nothing.
+    /// Only those of urgent posts, and none if the known alarm is the latest. The page's cursor then serves only to ask for more of those.
     pub is_urgent_only: bool,
     /// The most bytes of bodies to send with their labels, besides those of urgent posts.
     pub body_bytes: Option<u32>,

@@ -120,6 +120,11 @@ impl Errands {
         }
     }
 
+    /// Whether the hub owes a reply that has to do with a removal.
+    pub fn is_pressing(&self) -> bool {
+        self.book().lanes[..=Lane::Awaited as usize].iter().any(|it| !it.sent.is_empty())
+    }
+
     /// What may be sent now, the most pressing first.
     pub fn take_messages(&self) -> Vec<ClientToRelayMsg> {
         let Book { desk, entries, lanes, withdrawn, .. } = &mut *self.book();

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use tideline_core::{Key, Op, Role, graph::Cut};
 use tideline_mailbox::{
-    Backlog, Bookmark, Forerunners, Mailbox, Opened, Reach, Receipt, Shortfall, Step, Uncollected,
-    Visit, VisitError,
+    Backlog, Finding, Forerunners, Inquiry, Mailbox, Opened, Reach, Receipt, Shortfall, Step,
+    Uncollected, Visit, VisitError,
 };
 use tideline_net::Hub;
 use tideline_store::{Error, Found, Record, Records, record};
@@ -262,13 +262,18 @@ impl OpenDossier {
         }
     }
 
-    /// Enforces the removals in the answer to a [question](Bookmark::ask_for_word), and says whether no other can be waiting.
-    pub(crate) fn take_word(&mut self, hub: Key, asked: &Bookmark, reply: Opened) -> bool {
+    /// Enforces the removals that an inquiry has been told of, and says whether another can be waiting.
+    pub(crate) fn take_word(
+        &mut self,
+        hub: Key,
+        inquiry: &mut Inquiry,
+        reply: Option<Opened>,
+    ) -> Finding {
         let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
-        let is_all = mailbox.take_word(&mut self.replica, asked, reply, self.peer.now());
+        let finding = inquiry.advance(mailbox, &mut self.replica, reply, self.peer.now());
         self.publish();
         self.keep_notices();
-        is_all
+        finding
     }
 
     /// Spares the first visit to a hub its doubt, if no drop can have been missed: the user has listed it,

@@ -109,7 +109,7 @@ async fn read(peer: Peer, route: Arc<Route>, since: Instant, ready_at: Arc<OnceL
         let mut progress = route.progress.subscribe();
         _ = timeout(limits::MAIL_ANSWER_PATIENCE, progress.wait_for(|it| !it.is_asking)).await;
         let asking = async {
-            word::ask_beside_reading(&peer, &route, since).await;
+            word::keep_asking(&peer, &route, since).await;
             pending().await
         };
         tokio::select! {

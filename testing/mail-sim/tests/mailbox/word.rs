@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tideline_core::{Author, Deed, OpId, Role};
 use tideline_hub::Store;
 use tideline_mail_sim::{Lie, Office, junk, key, seed};
-use tideline_mailbox::{Bookmark, Duty, Request, Sealer, Visit, wire::MailboxId};
+use tideline_mailbox::{Bookmark, Duty, Finding, Inquiry, Request, Sealer, Visit, wire::MailboxId};
 
 type Question = fn(&Bookmark, OpId) -> Request;
 
@@ -18,12 +18,25 @@ fn hears_all(office: &mut Office, name: &str) -> Result<bool> {
 }
 
 fn hears_all_by(office: &mut Office, name: &str, ask: Question) -> Result<bool> {
+    Ok(matches!(inquire(office, name, ask)?, (Finding::Heard, _)))
+}
+
+/// What comes of asking, and how many bytes the hub has sent in each reply.
+fn inquire(office: &mut Office, name: &str, ask: Question) -> Result<(Finding, Vec<usize>)> {
     let (dossier, person) = (office.dossier, &office.people[name]);
     let saved = Bookmark::decode(&person.mailbox.encode(&person.laptop.replica));
     let saved = saved.context("there is no bookmark")?;
-    let reply = office.hub.ask(key(name), &ask(&saved, dossier), office.now_s);
-    let (opened, person) = (Sealer::new(seed(name), dossier).open(reply), office.person(name)?);
-    Ok(person.mailbox.take_word(&mut person.laptop.replica, &saved, opened, 0))
+    let (mut request, mut inquiry) = (ask(&saved, dossier), Inquiry::new(saved));
+    let (mut sealer, mut sizes) = (Sealer::new(seed(name), dossier), Vec::new());
+    loop {
+        let reply = office.hub.ask(key(name), &request, office.now_s);
+        sizes.push(reply.encode().len());
+        let (opened, person) = (Some(sealer.open(reply)), office.person(name)?);
+        match inquiry.advance(&mut person.mailbox, &mut person.laptop.replica, opened, 0) {
+            Finding::Ask(draft) => request = sealer.seal(draft, &[0; 32]),
+            finding => return Ok((finding, sizes)),
+        }
+    }
 }
 
 fn office_where_ben_misses_a_removal() -> Result<Office> {

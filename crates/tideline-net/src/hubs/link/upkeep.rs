@@ -219,7 +219,7 @@ impl Link {
     }
 
     /// Reads until the hub closes the connection. A hub is pinged after a long quiet, or after a short one
-    /// if packets have been sent, so a dead one is noticed when that matters.
+    /// if packets have been sent or a pressing reply is owed, so a dead one is noticed when that matters.
     async fn read(
         &self,
         mut stream: SplitStream<RelayClient>,
@@ -240,7 +240,11 @@ impl Link {
                     sleep(limits::hub_ping_patience_after_pause(round_trip)).await;
                     is_silent.send_replace(true);
                 } else {
-                    if timeout(limits::HUB_QUIET_IDLE, has_sent.notified()).await.is_ok() {
+                    let quiet = match self.errands.is_pressing() {
+                        true => limits::HUB_QUIET_OWING,
+                        false => limits::HUB_QUIET_IDLE,
+                    };
+                    if timeout(quiet, has_sent.notified()).await.is_ok() {
                         sleep(limits::HUB_QUIET_BUSY).await;
                     }
                     self.ping(LATER_PING);

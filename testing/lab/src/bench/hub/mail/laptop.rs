@@ -113,7 +113,7 @@ impl Laptop {
         let open =
             || LoneLink::open(town.hub.clone(), &self.secret, members.map(|it| it.0).collect());
         let link = self.link.get_or_insert_with(|| Arc::new(open())).clone();
-        let words = self.mailboxes.values().map(|it| ask(&link, Lane::Awaited, it.word().encode()));
+        let words = self.mailboxes.values().map(|it| ask(&link, Lane::Word, it.word().encode()));
         let (alarms, words) = (ask(&link, Lane::Alarms, Vec::new()), try_join_all(words));
         let hearing = async { tokio::try_join!(alarms, words).map(|_| due.elapsed()) };
         let collecting = try_join_all(self.mailboxes.values_mut().map(async |mailbox| {
