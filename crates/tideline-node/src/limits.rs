@@ -345,7 +345,7 @@ pub const MAIL_ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
 /// Peers wait this long if the hub's port accepts connections, which shows that the hub is there. Two
 /// peers that wait in turn must still agree within ten seconds.
 pub const MAIL_LINKED_HUB_PATIENCE: Duration = Duration::from_secs(4);
-/// A post waits only this long for a hub that has been silent since an earlier dial.
+/// A post waits only this long for a hub that has been silent since an earlier dial. So does receiving, if another is heard.
 pub const MAIL_DEAD_HUB_PATIENCE: Duration = Duration::from_millis(500);
 /// How long after a hub's handshake its alarms are waited for, before its mailbox is read without them.
 pub const MAIL_ALARMS_PATIENCE: Duration = Duration::from_millis(250);

@@ -12,7 +12,7 @@ use tideline_sync::Millis;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, watch},
     task::{JoinHandle, spawn_blocking},
-    time::timeout_at,
+    time::timeout,
 };
 
 use super::{
@@ -87,6 +87,7 @@ pub(super) async fn ask(
     };
     let room = peer.state().mail.backlog_room.0.clone();
     let room = room.try_acquire_many_owned(reply.encode().len() as u32).ok();
+    route.progress.send_modify(|it| it.backlog_came = room.is_some().then(Instant::now));
     Ok(room.map(|room| Arrival { bookmark, reply, came_at: peer.now(), room }))
 }
 
@@ -137,18 +138,29 @@ impl Arrival {
 }
 
 impl Peer {
-    /// Waits while a hub that has answered is sending a dossier's backlog, but not for long. Any other is asked for it no more.
+    /// Waits while a hub that has answered is sending a dossier's backlog, but not for long, nor once another has
+    /// sent it. Any that is silent, or has had its time, is asked for it no more.
     pub(crate) async fn let_backlog_come(&self, id: OpId) {
-        for route in self.routes(id) {
-            let Some(asked) = route.progress.borrow().backlog_asked else { continue };
-            let since = self.state().network_since.map_or(asked, |it| it.min(asked));
-            if route.client.has_answered(since) {
-                let mut progress = route.progress.subscribe();
-                let taken = progress.wait_for(|it| it.backlog_asked.is_none());
-                _ = timeout_at((asked + limits::MAIL_DEFERENCE).into(), taken).await;
+        let (routes, network_since) = (self.routes(id), self.state().network_since);
+        loop {
+            let mut next = None;
+            for route in &routes {
+                let Some(asked) = route.progress.borrow().backlog_asked else { continue };
+                let since = network_since.map_or(asked, |it| it.min(asked));
+                if route.client.has_answered(since) && asked.elapsed() < limits::MAIL_DEFERENCE {
+                    next = Some(route);
+                } else {
+                    route.progress.send_modify(|it| it.backlog_asked = None);
+                }
             }
-            let give_up = |it: &mut Progress| it.backlog_asked.take_if(|at| *at == asked).is_some();
-            route.progress.send_if_modified(give_up);
+            let is_taken = |route: &Arc<Route>| {
+                let Progress { backlog_asked, backlog_came, .. } = *route.progress.borrow();
+                backlog_asked.is_none() && backlog_came > network_since
+            };
+            let Some(route) = next.filter(|_| !routes.iter().any(is_taken)) else { return };
+            let mut progress = route.progress.subscribe();
+            _ = timeout(limits::MAIL_REVIEW, progress.wait_for(|it| it.backlog_asked.is_none()))
+                .await;
         }
     }
 }

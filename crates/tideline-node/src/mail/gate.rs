@@ -110,6 +110,8 @@ impl Clearance {
 /// The hearing of one hub that all peers wait for.
 pub(super) struct Gate {
     hearing: Hearing,
+    /// What that last came to.
+    word: Word,
     /// When it first let a peer through.
     opened_at: Option<Instant>,
 }
@@ -137,14 +139,16 @@ impl Peer {
     }
 
     /// The same, but no longer than a silent hub would be waited for. A hub that is slow with a removal must not
-    /// keep a laptop from its colleagues' work, among which that removal probably is.
+    /// keep a laptop from its colleagues' work, among which that removal probably is. Nor must a dead one, if a
+    /// listed hub has been heard.
     pub(crate) async fn clear_for_session(&self, id: OpId) -> Option<Clearance> {
-        let is_overdue = |route: &Arc<Route>| {
+        let hearing = |route: &Arc<Route>| {
+            let is_witness = route.dossier == id && self.is_listed(route);
             let gate = route.gate.lock().unwrap_or_else(PoisonError::into_inner);
-            gate.as_ref()
-                .is_some_and(|it| it.hearing.since.elapsed() >= limits::MAIL_LINKED_HUB_PATIENCE)
+            gate.as_ref().map(|it| (it.word, it.hearing.since.elapsed(), is_witness))
         };
-        self.clear_unless(id, || self.routes_to_hear(id).iter().all(is_overdue)).await
+        let hearings = || Option::from_iter(self.routes_to_hear(id).iter().map(hearing));
+        self.clear_unless(id, || hearings().is_some_and(|it: Vec<_>| may_ask(&it))).await
     }
 
     async fn clear_unless(&self, id: OpId, may_ask: impl Fn() -> bool) -> Option<Clearance> {
@@ -250,9 +254,11 @@ impl Peer {
             };
             let gate = gate.get_or_insert_with(|| Gate {
                 hearing: Hearing::new(self, &route, since),
+                word: Word::Silent(Duration::ZERO),
                 opened_at: None,
             });
-            if self.is_awaited_by_peers(&route, gate.hearing.advance(self, endpoint, &route)) {
+            gate.word = gate.hearing.advance(self, endpoint, &route);
+            if self.is_awaited_by_peers(&route, gate.word) {
                 is_closed = true;
             } else {
                 gate.opened_at.get_or_insert_with(Instant::now);
@@ -323,5 +329,35 @@ impl Peer {
         let is_down =
             |(hub, state): &_| *hub == route.hub && matches!(state, HubState::Unreachable(_));
         self.hubs().iter().any(is_down)
+    }
+}
+
+/// Whether sessions may begin behind a shut gate, given what each hub has said, in how long, and whether it is listed.
+fn may_ask(hearings: &[(Word, Duration, bool)]) -> bool {
+    let has_no_more_to_say = |word| match word {
+        Word::Heard | Word::Failed => true,
+        Word::Silent(waited) => waited >= limits::MAIL_DEAD_HUB_PATIENCE,
+        Word::Pending(_) => false,
+    };
+    hearings.iter().all(|&(_, age, _)| age >= limits::MAIL_LINKED_HUB_PATIENCE)
+        || hearings.iter().any(|&(word, _, is_listed)| is_listed && word == Word::Heard)
+            && hearings.iter().all(|&(word, ..)| has_no_more_to_say(word))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_asks_early_only_if_a_listed_hub_is_heard_and_no_other_may_be_about_to_speak() {
+        let [short, long] = [100, 600].map(Duration::from_millis);
+        let beside =
+            |first, is_listed, second| may_ask(&[(first, long, is_listed), (second, long, true)]);
+        assert!(beside(Word::Heard, true, Word::Silent(long)));
+        assert!(!beside(Word::Heard, true, Word::Silent(short)));
+        assert!(!beside(Word::Heard, true, Word::Pending(long)));
+        assert!(!beside(Word::Heard, false, Word::Silent(long)));
+        assert!(!beside(Word::Failed, true, Word::Silent(long)));
+        assert!(may_ask(&[(Word::Pending(long), limits::MAIL_LINKED_HUB_PATIENCE, true)]));
     }
 }

@@ -111,6 +111,34 @@ fn someone_who_has_never_read_a_mailbox_hears_its_removals_by_word_unless_it_has
     Ok(())
 }
 
+/// Ann leaves so many removals, each in a post of its own, and then Mal's. Ben has never read the mailbox.
+fn office_with_removals(count: usize) -> Result<Office> {
+    let mut office = Office::of_editors(&["ben", "mal"])?;
+    for nth in 0..count {
+        let leaver = format!("leaver {nth}");
+        let grant = Deed::Grant(key(&leaver), Role::Reader);
+        office.person("ann")?.laptop.sign(0, |author| author.deed(&grant).map(drop))?;
+        office.remove("ann", &leaver)?;
+        office.visits(&["ann"])?;
+    }
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"]).map(|()| office)
+}
+
+#[test]
+fn word_is_heard_to_its_end_though_it_takes_several_pages_and_bodies_that_come_with_no_label()
+-> Result<()> {
+    let mut office = office_with_removals(400)?;
+    assert!(office.serves("ben", "mal"));
+    let (finding, replies) = inquire(&mut office, "ben", AS_A_NEW_READER)?;
+    assert!(matches!(finding, Finding::Heard) && !office.serves("ben", "mal"), "{finding:?}");
+    assert!(
+        (3..8).contains(&replies.len()) && replies.iter().sum::<usize>() < 1 << 20,
+        "{replies:?}"
+    );
+    Ok(())
+}
+
 /// Cy is no member to Ben, so what she leaves raises no alarm for him.
 #[test]
 fn a_removal_by_someone_who_contests_her_own_is_heard_whatever_the_alarm() -> Result<()> {

@@ -85,6 +85,11 @@ impl Arguments {
     /// Loads a hub with so many laptops, and returns whether it carried them.
     async fn step(&self, count: usize, start_hub: impl Fn() -> Result<HubProcess>) -> Result<bool> {
         let hub = start_hub()?;
+        let most = hub.metric("client_limit")?;
+        ensure!(
+            count as u64 <= most,
+            "the limit on open files leaves a hub room for only {most} laptops"
+        );
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let workload = Workload::in_proportion(self.seed, count)?;
         let (cast, secret) = (workload.cast(&mut random)?, |person| workload.secret(person));
