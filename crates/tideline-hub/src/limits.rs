@@ -41,7 +41,7 @@ pub const UNCHARGED_CLIENTS: usize = 8;
 /// The most clients at once, unless the limit on open files is lower.
 pub const CLIENTS: usize = 100_000;
 /// Files that clients may not take: the lobby's, and some for the hub itself.
-pub const RESERVED_FILES: usize = LOBBY_PLACES + 64;
+pub const RESERVED_FILES: usize = LOBBY_PLACES + 80;
 /// What one client may send in a second, on average: 32 Mbit/s.
 pub const CLIENT_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// It may send this many seconds' worth at once: a first copy of the largest dossier.

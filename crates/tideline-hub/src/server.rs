@@ -39,6 +39,8 @@ pub struct Config {
     pub capacity_bytes: u64,
     /// How much of exhibits the hub keeps, in a file beside that.
     pub exhibit_bytes: u64,
+    /// The most links at once, if there are files for so many.
+    pub links: usize,
 }
 
 impl Config {
@@ -51,6 +53,7 @@ impl Config {
             mailboxes: None,
             capacity_bytes: limits::MAILBOX_CAPACITY_BYTES,
             exhibit_bytes: limits::LOCKER_CAPACITY_BYTES,
+            links: limits::CLIENTS,
         }
     }
 }
@@ -72,7 +75,7 @@ pub struct Server {
 impl Server {
     /// Binds the port and starts serving. Needs a Tokio runtime.
     pub async fn start(config: Config) -> Result<Self, StartError> {
-        let Config { seed, listen, mut advertise, mailboxes, capacity_bytes, exhibit_bytes } =
+        let Config { seed, listen, mut advertise, mailboxes, capacity_bytes, exhibit_bytes, links } =
             config;
         let identity = Identity::from_seed(&seed);
         let tls = identity.tls().map_err(StartError::Certificate)?;
@@ -92,7 +95,9 @@ impl Server {
             .map_err(|_| StartError::Advertise)?;
 
         let budget = Budget::new(limits::BUDGET_BYTES);
-        let metrics = Arc::new(Metrics::new(Clients::new(identity.key(), budget)));
+        let mut clients = Clients::new(identity.key(), budget);
+        clients.capacity = clients.capacity.min(links);
+        let metrics = Arc::new(Metrics::new(clients));
         let _lock = mailboxes.as_deref().map(lock).transpose()?.flatten();
         let store = Store::open(mailboxes.as_deref(), capacity_bytes)?;
         let clerks = Arc::new(Clerks::start(store, metrics.clone()).map_err(StoreError::Io)?);
@@ -111,7 +116,10 @@ impl Server {
         );
         let measured = metrics.clone();
         tasks.spawn(async move { measured.lateness.keep_measuring().await });
-        tasks.spawn_on(observer::serve(observer.clone(), metrics.clone()), &annex.handle);
+        tasks.spawn_on(
+            observer::serve(observer.clone(), lobby.clone(), metrics.clone()),
+            &annex.handle,
+        );
         let binding = annex.handle.spawn({
             let (address, clerks, metrics) = (address.clone(), clerks.clone(), metrics.clone());
             async move {

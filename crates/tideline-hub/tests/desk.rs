@@ -85,6 +85,20 @@ async fn the_hub_tells_of_someone_only_to_those_whom_she_seeks() -> Result<()> {
     Ok(())
 }
 
+/// One that counted as broken would end its visit, and three such open a gate.
+#[tokio::test]
+async fn a_request_that_goes_with_a_link_for_which_there_is_no_room_is_referred() -> Result<()> {
+    let hub = Server::start(Config { links: 1, ..config() }).await?;
+    let ann = link(&hub, 1, []);
+    until(|| ann.state() == HubState::Connected).await?;
+    let ben = link(&hub, 2, []);
+    // The end of the connection can overtake the refusal.
+    let asking = async {
+        while ben.ask_desk(Lane::Alarms, Vec::new()).reply(drop).await != Err(Unserved::Referred) {}
+    };
+    Ok(timeout(Duration::from_secs(60), asking).await?)
+}
+
 #[tokio::test]
 async fn a_newcomer_is_told_when_a_colleague_leaves_who_heard_of_him_and_sent_nothing() -> Result<()>
 {

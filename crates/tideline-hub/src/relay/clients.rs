@@ -82,7 +82,7 @@ impl Clients {
             .map_or(usize::MAX, |files| files as usize);
         let capacity = files.saturating_sub(limits::RESERVED_FILES).max(files / 2);
         Self {
-            capacity: capacity.min(limits::CLIENTS),
+            capacity,
             files,
             admitted: Counter::default(),
             dropped: Counter::default(),

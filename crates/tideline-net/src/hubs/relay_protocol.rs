@@ -115,6 +115,11 @@ fn framed(socket: WebSocketStream<impl Duplex + 'static>, mask: Option<Mask>) ->
     }))
 }
 
+/// A hub's refusal of a link, for this reason. It has read nothing that was sent with the opening.
+#[derive(Debug, thiserror::Error)]
+#[error("it does not admit this key: {0}")]
+pub(super) struct Denied(String);
+
 /// What follows the type of the next frame, which must be this one.
 async fn expect(
     socket: &mut WebSocketStream<impl Duplex>,
@@ -125,7 +130,7 @@ async fn expect(
         [first, rest @ ..] if *first == kind as u8 => Ok(rest.into()),
         [first, _length, reason @ ..] if *first == FrameType::ServerDeniesAuth as u8 => {
             let reason = reason[..reason.len().min(limits::RELAY_REASON_BYTES)].escape_ascii();
-            Err(format!("it does not admit this key: {reason}").into())
+            Err(Denied(reason.to_string()).into())
         }
         _ => Err("it does not admit this key".into()),
     }

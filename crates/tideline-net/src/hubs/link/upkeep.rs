@@ -23,6 +23,7 @@ use crate::{
         RelayClient,
         connect::Doorway,
         proxy::ProxyFault,
+        relay_protocol::Denied,
         roll,
         tunnel::{FirstHop, Lessons},
     },
@@ -123,6 +124,11 @@ impl Link {
                 let mut if_stalled = lessons.clone();
                 if_stalled.note_ending(address, true);
                 self.converse(client, &if_stalled, outgoing).await
+            }
+            // A hub with no room for a link still answers dials.
+            Err(error) if error.is::<Denied>() => {
+                self.errands.refer_all();
+                Err(error)
             }
             Err(error) => Err(error),
         };
