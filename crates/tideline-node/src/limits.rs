@@ -366,6 +366,7 @@ pub const MAIL_DEFERENCE: Duration = Duration::from_secs(3);
 /// So much of that may go on hearing whether any is.
 pub const MAIL_ROLL_PATIENCE: Duration = Duration::from_secs(1);
 /// Word of removals is asked for beside the reading of a mailbox, once that has kept peers waiting for this long.
+/// Each question that breaks off adds as much to the pause before the next.
 pub const MAIL_READING_PATIENCE: Duration = Duration::from_secs(1);
 /// How much word of removals from one hub may wait for dossiers to load.
 pub const MAIL_WORD_BYTES: usize = 8 << 20;

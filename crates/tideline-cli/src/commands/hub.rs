@@ -73,14 +73,13 @@ async fn start(home: &Home, options: &Hub, console: Console) -> Result<Server, P
     let mut failure = StartError::Advertise;
     for listen in sockets_to_try(options, kept.map(u16::from_be_bytes)) {
         let config = Config {
-            seed,
-            listen,
             advertise: options.advertise.clone(),
             mailboxes: Some(
                 home.folder().join(MAILBOXES).for_changing().map_err(Problem::unexpected)?,
             ),
             capacity_bytes: u64::from(options.mailbox_gigabytes) << 30,
             exhibit_bytes: (options.exhibit_gigabytes * f64::from(1 << 30)) as u64,
+            ..Config::new(seed, listen)
         };
         match Server::start(config).await {
             Ok(server) => {
