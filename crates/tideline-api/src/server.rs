@@ -15,7 +15,6 @@ use futures_util::FutureExt;
 use tideline::random_bytes;
 use tideline_store::Home;
 use tokio::{net::TcpListener, sync::Notify, time::sleep};
-use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
     Access, DESCRIPTION, Kind, Problem, Service, assets,
@@ -27,6 +26,7 @@ use crate::{
     lobby::{Lobby, Place},
     metrics::{self, Metrics},
     reentry, routes,
+    routing::Routes,
     stamp::{Stamp, Stamper, require_stamp},
     unlocking::{self, Unlocking},
 };
@@ -37,8 +37,8 @@ const BODY_BYTES: usize = 2 << 30;
 /// request to it unfinished.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
-pub(crate) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(crate) fn routes() -> Routes<Service> {
+    Routes::new()
         .merge(routes::all())
         .routes(routes!(metrics::metrics))
         .routes(routes!(autostart::autostart, autostart::set_autostart))
@@ -47,20 +47,20 @@ pub(crate) fn routes() -> OpenApiRouter<Service> {
 }
 
 /// What can be asked without the token.
-pub(crate) fn open_routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(crate) fn open_routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(reentry::challenge, reentry::reenter))
         .routes(routes!(reentry::prove))
 }
 
 /// What only a stamped page can ask, or a program of this user's.
-pub(crate) fn entry_routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(entry::enter))
+pub(crate) fn entry_routes() -> Routes<Service> {
+    Routes::new().routes(routes!(entry::enter))
 }
 
 /// What can be asked while the home is sealed.
-pub(crate) fn sealed_routes() -> OpenApiRouter<Unlocking> {
-    OpenApiRouter::new().routes(routes!(unlocking::unlock))
+pub(crate) fn sealed_routes() -> Routes<Unlocking> {
+    Routes::new().routes(routes!(unlocking::unlock))
 }
 
 async fn description_as_json() -> impl IntoResponse {
@@ -196,8 +196,7 @@ impl Server {
             .layer(from_fn_with_state(access.clone(), guard::require_token))
             .route("/openapi.json", get(description_as_json));
         // In this order, it is the API that answers for an unknown path.
-        let routes = open
-            .merge(api)
+        let routes = as_one(open.merge(api))
             .layer(Extension(access))
             .layer(Extension(self.entry_codes.clone()))
             .layer(Extension(self.options.clone()));
@@ -224,6 +223,11 @@ impl Server {
         let (editor, commands) = (Lobby::for_editor(first?), Lobby::for_commands(second?));
         tokio::try_join!(serve(editor), serve(commands)).map(drop).map_err(Problem::unexpected)
     }
+}
+
+/// The same routes behind a single one. A layer is copied for each route under it, which adds up at a start.
+fn as_one(routes: Router) -> Router {
+    Router::new().fallback_service(routes.with_state(()))
 }
 
 /// A connection is closed without warning if its answer is ready before its request's body has come,

@@ -95,7 +95,12 @@ impl Alarm {
             |error: &dyn Display| tracing::warn!(%error, "a new network may be noticed late");
         let rings = Arc::new(Notify::new());
         let bell = rings.clone();
-        let addresses = netwatcher::watch_interfaces_with_callback(move |_| bell.notify_one());
+        // Its first call is no news, and reading the interfaces again would take a millisecond or more.
+        let addresses = netwatcher::watch_interfaces_with_callback(move |update| {
+            if !update.is_initial {
+                bell.notify_one();
+            }
+        });
         Self {
             rings,
             _addresses: addresses.inspect_err(|error| warn(error)).ok(),

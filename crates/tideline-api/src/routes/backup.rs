@@ -7,12 +7,11 @@ use tideline::{
     Service,
     backup::{self, BackUpTo, Backup, Place, Places, Restore},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::{Access, Answer, Failure, entry::not_running};
+use crate::{Access, Answer, Failure, entry::not_running, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(backup_status, back_up_to))
         .routes(routes!(back_up_now))
         .routes(routes!(places))

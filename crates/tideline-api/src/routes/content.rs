@@ -14,13 +14,12 @@ use tideline::{
         PassageCount, PassageFilter, Restored, Scope, Unchoose, Unfinished,
     },
 };
-use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::{admitting, as_json};
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(collisions))
         .routes(routes!(choose))
         .routes(routes!(unchoose))

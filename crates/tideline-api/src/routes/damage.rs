@@ -8,12 +8,11 @@ use tideline::{
     Service,
     damage::{self, AcceptLoss, Damage},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::Answer;
+use crate::{Answer, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(list_damage)).routes(routes!(accept_loss))
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new().routes(routes!(list_damage)).routes(routes!(accept_loss))
 }
 
 /// The damage in every dossier that is known to have some. Opening a dossier is what finds it.

@@ -9,12 +9,11 @@ use tideline::{
     Service,
     dossiers::{self, Created, Identity, NewDossier, OwnName, Summary},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(identity, rename_self))
         .routes(routes!(list, create))
         .routes(routes!(focus))

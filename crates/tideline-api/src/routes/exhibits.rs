@@ -17,9 +17,8 @@ use tideline::{
         ExhibitsRead, Fetched, FetchedMany, Leaving, Naming, Selection,
     },
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
 const ATTACH: &str = "/api/dossiers/{dossier}/attach";
 const ATTACH_MANY: &str = "/api/dossiers/{dossier}/attach-many";
@@ -27,8 +26,8 @@ const BUNDLED: &str = "/api/dossiers/{dossier}/bundled-exhibits";
 /// The routes whose bodies are read as they come.
 pub(crate) const STREAMED: [&str; 3] = [ATTACH, ATTACH_MANY, BUNDLED];
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(attach))
         .routes(routes!(attach_many))
         .routes(routes!(exhibit_tree))

@@ -12,13 +12,12 @@ use tideline::{
     history::{self, Await, Awaited, BundleRead, Explanation, LogLine, Names, Tips, Verified},
     status::Detail,
 };
-use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(log))
         .routes(routes!(tips))
         .routes(routes!(write_bundle, read_bundle))

@@ -10,15 +10,12 @@ use tideline::{
     hubs::{self, ChangeHubs, Hubs},
     pool,
 };
-use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
-        .routes(routes!(hubs, change_hubs))
-        .routes(routes!(hub_pool, change_hub_pool))
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new().routes(routes!(hubs, change_hubs)).routes(routes!(hub_pool, change_hub_pool))
 }
 
 /// The hubs of a dossier.

@@ -24,10 +24,11 @@ mod viewed;
 
 pub(crate) use exhibits::STREAMED;
 use tideline::Service;
-use utoipa_axum::router::OpenApiRouter;
 
-pub(crate) fn all() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+use crate::routing::Routes;
+
+pub(crate) fn all() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(changes::changes))
         .routes(routes!(live::live))
         .merge(backup::routes())

@@ -9,12 +9,11 @@ use tideline::{
     dossiers::Created,
     moving::{self, Agreement, Follow, Move, MovePreview, Settled, Settlement},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::Answer;
+use crate::{Answer, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(preview_move))
         .routes(routes!(move_dossier))
         .routes(routes!(follow))

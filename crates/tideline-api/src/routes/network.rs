@@ -11,12 +11,11 @@ use tideline::{
     status::Detail,
     vouching::{self, StillAMember, Vouched},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::Answer;
+use crate::{Answer, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(ticket))
         .routes(routes!(join))
         .routes(routes!(sync))

@@ -9,12 +9,11 @@ use tideline::{
     news::{Haste, News},
     places::{NamedPlaces, Sought},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::Answer;
+use crate::{Answer, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(news)).routes(routes!(named_places))
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new().routes(routes!(news)).routes(routes!(named_places))
 }
 
 /// What is unread, and what waits for this person, in every dossier. It loads only those that have changed

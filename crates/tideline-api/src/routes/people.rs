@@ -16,12 +16,11 @@ use tideline::{
         OfficeOpened, Onboard, Onboarded, Recover, SetUpDevices, Stewardship,
     },
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::{Access, Answer, Failure, entry::not_running};
+use crate::{Access, Answer, Failure, entry::not_running, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(join_all))
         .routes(routes!(offers, answer_offers))
         .routes(routes!(ask_sources))

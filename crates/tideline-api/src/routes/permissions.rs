@@ -15,13 +15,12 @@ use tideline::{
         Withdraw, WritingAnyway,
     },
 };
-use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(preview))
         .routes(routes!(sign))
         .routes(routes!(grant))

@@ -6,12 +6,11 @@ use tideline::{
     dossiers::{self, Identity},
     sealing::{self, Assurance, RecoveryPhrase, Seal},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::Answer;
+use crate::{Answer, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(seal)).routes(routes!(assure))
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new().routes(routes!(seal)).routes(routes!(assure))
 }
 
 /// Puts this home under a passphrase or the keychain, and answers with the phrase that recovers it.

@@ -10,16 +10,12 @@ use tideline::{
     news::Haste,
     search::{ExhibitWords, Findings, Hit, Search, Stretch, Wanted, search_documents},
 };
-use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
-        .routes(routes!(search_all))
-        .routes(routes!(search))
-        .routes(routes!(exhibit_words))
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new().routes(routes!(search_all)).routes(routes!(search)).routes(routes!(exhibit_words))
 }
 
 /// Every match in the documents, comments and held exhibits of every dossier, and what could not be searched.

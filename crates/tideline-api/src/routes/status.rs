@@ -8,12 +8,11 @@ use tideline::{
     Service,
     status::{self, Detail, Reach, Reviewing, Status},
 };
-use utoipa_axum::router::OpenApiRouter;
 
-use crate::Answer;
+use crate::{Answer, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(status))
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new().routes(routes!(status))
 }
 
 /// How a dossier stands.

@@ -11,13 +11,12 @@ use tideline::{
         self, Answered, Based, Draft, MarkedUp, Markup, Redlined, Suggest, Suggestions, Within,
     },
 };
-use utoipa_axum::router::OpenApiRouter;
 
 use super::viewed::as_json;
-use crate::{Answer, Failure};
+use crate::{Answer, Failure, routing::Routes};
 
-pub(super) fn routes() -> OpenApiRouter<Service> {
-    OpenApiRouter::new()
+pub(super) fn routes() -> Routes<Service> {
+    Routes::new()
         .routes(routes!(suggestions, suggest))
         .routes(routes!(answer))
         .routes(routes!(draft))
