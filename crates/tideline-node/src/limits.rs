@@ -219,8 +219,17 @@ pub const TIMER_GRAIN: Duration = Duration::from_millis(3);
 pub const WAITS_A_HANDSHAKE: u32 = 20;
 /// The most that a busy machine adds, on that account, to its waits for dials.
 pub const DIAL_SLACK: Duration = Duration::from_secs(4);
-/// With this much, which is timers that are 25 ms late, it adds partners one at a time if hubs can find them.
-pub const SLACK_OF_A_SLOW_START: Duration = Duration::from_millis(500);
+/// With this much, which is timers that are 25 ms late, it is [short of cores](crate::network::contention).
+pub const CONTENDED_SLACK: Duration = Duration::from_millis(500);
+/// So it is if the network's thread waits this long for each turn,
+pub const CONTENDED_WAIT: Duration = Duration::from_millis(5);
+/// on average over at least so many.
+pub const TURNS_A_LOOK: u64 = 4;
+/// It counts as that for this long after the last sign, which is more than the time between reviews of partners.
+pub const CONTENTION_KEPT: Duration = Duration::from_millis(2500);
+/// Meanwhile a dossier whose hubs can find its members adds one partner in this time, once it has the fewest.
+/// Its gossip begins so much later.
+pub const CONTENDED_PARTNER_PAUSE: Duration = Duration::from_secs(4);
 /// The time before each batch of a sweep, in which a peer with nobody dials every member. The
 /// dials before it must have had time to be answered, even when hundreds come online at once.
 pub const SWEEP_PAUSE: Duration = Duration::from_millis(400);
@@ -363,6 +372,8 @@ pub const MAIL_LINK_REVIEW: Duration = Duration::from_millis(200);
 pub const MAIL_LATE_LINK_PATIENCE: Duration = Duration::from_secs(12);
 /// On a new network, a mailbox is first visited after this long if colleagues are online to bring its work.
 pub const MAIL_DEFERENCE: Duration = Duration::from_secs(3);
+/// The same on a machine that is short of cores, once one of them has brought some.
+pub const MAIL_CONTENDED_DEFERENCE: Duration = Duration::from_secs(8);
 /// So much of that may go on hearing whether any is.
 pub const MAIL_ROLL_PATIENCE: Duration = Duration::from_secs(1);
 /// Word of removals is asked for beside the reading of a mailbox, once that has kept peers waiting for this long.

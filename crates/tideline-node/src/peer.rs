@@ -23,7 +23,9 @@ use crate::{
     exhibits::Transfers,
     limits,
     mail::Mail,
-    network::{addresses::AddressBook, connections::Contact, stream::Stream},
+    network::{
+        addresses::AddressBook, connections::Contact, contention::Contention, stream::Stream,
+    },
     strain::Strain,
 };
 
@@ -91,6 +93,7 @@ pub(crate) struct State {
     pub is_upgrading: bool,
     pub is_shutting_down: bool,
     pub strain: Strain,
+    pub contention: Contention,
     /// Whether [`Peer::update_hubs_soon`] has left its work undone.
     pub are_hubs_outdated: bool,
 }

@@ -14,7 +14,7 @@
 //! | [`signals`] | How is a program asked to stop? |
 //! | [`socket_owner`] | Whose is a connection on loopback? |
 //! | [`confinement`] | How is a process kept to computing, within limits? |
-//! | [`priority`] | How does a thread give way to the others? |
+//! | [`priority`] | How does a thread give way to the others, and how long does it wait for them? |
 //! | [`memory`] | How is freed memory given back? |
 
 pub mod identity;

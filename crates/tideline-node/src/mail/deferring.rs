@@ -6,24 +6,56 @@
 
 use std::time::Instant;
 
-use tideline_net::Endpoint;
-use tokio::time::timeout;
+use tideline_net::{Change, Endpoint};
+use tokio::{
+    sync::broadcast::{Receiver, error::RecvError},
+    time::timeout,
+};
 
 use super::{route::Route, visiting::on_thread};
 use crate::{Peer, Summary, limits};
 
-/// Waits for a few seconds, unless no colleague is at a hub, one turns out to have nothing new, or the user adds anything.
-pub(super) async fn to_colleagues(peer: &Peer, endpoint: &Endpoint, route: &Route) {
+/// Waits for a few seconds, unless no colleague is at a hub, one turns out to have nothing new, the user adds anything,
+/// or the hub's `changes` bring an alarm. A return that is short of cores waits longer, and even with no bookmark.
+pub(super) async fn to_colleagues(
+    peer: &Peer,
+    endpoint: &Endpoint,
+    route: &Route,
+    changes: Receiver<Change>,
+) {
+    tokio::select! {
+        () = while_they_may_bring_it(peer, endpoint, route) => {}
+        () = next_alarm(route, changes) => {}
+    }
+}
+
+async fn next_alarm(route: &Route, mut changes: Receiver<Change>) {
+    loop {
+        match changes.recv().await {
+            Ok(Change::Alarm(hub, _)) if hub == route.hub_key.0 => return,
+            Err(RecvError::Closed) => return,
+            _ => {}
+        }
+    }
+}
+
+async fn while_they_may_bring_it(peer: &Peer, endpoint: &Endpoint, route: &Route) {
     let (began, id) = (Instant::now(), route.dossier);
     let Some(before) = peer.state().summary(id).filter(|it| it.complete && !it.is_withholding)
     else {
         return;
     };
-    if !peer.is_roaming() || route.read_bookmark(peer).is_none() {
+    let is_returning = peer.state().network_since.is_some_and(|at| at.elapsed() < limits::RETURN);
+    let is_short = || is_returning && peer.is_short_of_cores();
+    if !peer.is_roaming() || (route.read_bookmark(peer).is_none() && !is_short()) {
         return;
     }
-    while began.elapsed() < limits::MAIL_DEFERENCE && route.progress.borrow().outdated < Some(began)
-    {
+    let has_grown = || peer.state().summary(id).is_some_and(|it| it.operations > before.operations);
+    let patience = || match is_short() && has_grown() {
+        true => limits::MAIL_CONTENDED_DEFERENCE,
+        false => limits::MAIL_DEFERENCE,
+    };
+    while began.elapsed() < patience() && route.progress.borrow().outdated < Some(began) {
         let awaits_roll =
             endpoint.awaits_roll(&route.hub) && began.elapsed() < limits::MAIL_ROLL_PATIENCE;
         if !(awaits_roll || is_anyone_present(peer, endpoint, route))

@@ -60,6 +60,9 @@ impl Gossip {
             _ = self.edition.wait_for(|&edition| Some(edition) != offered).await;
             let slack = self.peer.state().strain.slack;
             sleep_until(self.next_offer + slack * limits::CHORE_SLACKS).await;
+            if offered.is_none() && self.can_wait_for_cores() {
+                sleep_until(self.next_offer + limits::CONTENDED_PARTNER_PAUSE).await;
+            }
             while !self.peer.is_clear(self.dossier) {
                 _ = timeout(limits::GOSSIP_PAUSE, self.peer.0.mail_heard.notified()).await;
             }
@@ -69,6 +72,12 @@ impl Gossip {
                 return frame;
             }
         }
+    }
+
+    /// Whether cores are short, and hubs can find the members meanwhile.
+    fn can_wait_for_cores(&self) -> bool {
+        self.peer.is_short_of_cores()
+            && self.peer.state().summary(self.dossier).is_some_and(|it| !it.hubs.is_empty())
     }
 
     /// Every partner passes on the same news, so the more there are, the less often each need do it. In a

@@ -4,6 +4,7 @@ pub(crate) mod addresses;
 mod approach;
 mod arrivals;
 pub(crate) mod connections;
+pub(crate) mod contention;
 pub(crate) mod enquiry;
 mod gossip;
 pub(crate) mod greeting;

@@ -1,5 +1,7 @@
 //! Giving way to other work.
 
+use std::time::Duration;
+
 /// Has the calling thread, and any process that it starts, run only when little else wants to. It cannot
 /// be undone.
 #[cfg(target_os = "linux")]
@@ -21,3 +23,12 @@ pub fn lower_this_thread() {
 /// Does nothing, since here the threads of a process share one niceness.
 #[cfg(not(any(target_os = "linux", target_os = "macos")))]
 pub fn lower_this_thread() {}
+
+/// How long the calling thread has waited for a core in all, and how many times it has been given one.
+/// Only Linux says.
+pub fn queueing() -> Option<(Duration, u64)> {
+    let path = Some("/proc/thread-self/schedstat").filter(|_| cfg!(target_os = "linux"))?;
+    let text = std::fs::read_to_string(path).ok()?;
+    let mut numbers = text.split_whitespace().skip(1).map_while(|it| it.parse().ok());
+    Some((Duration::from_nanos(numbers.next()?), numbers.next()?))
+}
