@@ -17,7 +17,7 @@ use tideline_mailbox::{Reply, Request, wire::Alarms};
 use tideline_net::{Account, Charge, desk::Lane};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
-use super::{Caller, Store, part::Part, reader::Reader, turns::Turns};
+use super::{Caller, Store, part::Part, reader::Reader, store::Task, turns::Turns};
 use crate::{limits, metrics::Metrics};
 
 /// Something that is asked of a thread, and the way back for its answer.
@@ -41,7 +41,10 @@ impl Asked {
 }
 
 enum Writing {
-    Request(Arc<Asked>),
+    Request {
+        asked: Arc<Asked>,
+        only_notes: bool,
+    },
     /// Whatever has the store to itself.
     Chore(Box<dyn Fn(&mut Store) -> Answer + Send + Sync>),
 }
@@ -152,8 +155,22 @@ impl Clerks {
             let readers = if lane == Lane::Word { &self.words } else { &self.reads };
             reply = readers.ask(caller, is_pressing, asked.clone()).await;
         }
+        let write = |only_notes| {
+            self.writes.ask(
+                caller,
+                is_pressing,
+                Writing::Request { asked: asked.clone(), only_notes },
+            )
+        };
+        // There is only one writer, so it makes no page that a reader can.
+        if !is_adding && reply.is_none() {
+            reply = write(true).await;
+            if reply.is_none() {
+                reply = self.reads.ask(caller, is_pressing, asked.clone()).await;
+            }
+        }
         if reply.is_none() {
-            reply = self.writes.ask(caller, is_pressing, Writing::Request(asked)).await;
+            reply = write(false).await;
         }
         reply.inspect(|_| _ = self.metrics.mailbox_requests.inc())
     }
@@ -223,23 +240,30 @@ fn write(store: &mut Store, queue: &Queue<Writing>, metrics: &Metrics) {
             });
             let mut ways_back = Vec::new();
             let group = [first].into_iter().chain(more).map_while(|job| {
-                let Writing::Request(asked) = &job.question else {
+                let &Writing::Request { ref asked, only_notes } = &job.question else {
                     next = Some(job);
                     return None;
                 };
                 let asked = asked.clone();
                 ways_back.push((asked.clone(), job.way_back()));
-                Some(asked)
+                Some((asked, only_notes))
             });
-            let answers =
-                store.answer_together(group, |it| (it.caller, &it.request), unix_seconds());
+            let answers = store.answer_together(
+                group,
+                |(it, only_notes)| Task {
+                    caller: it.caller,
+                    request: &it.request,
+                    only_notes: *only_notes,
+                },
+                unix_seconds(),
+            );
             last_sync = joined_at.elapsed();
             // The post is durable before anyone is told of it, and they are told even if its poster has gone.
             for ((asked, finish), (reply, pushes)) in ways_back.into_iter().zip(answers) {
                 for (recipient, alarms) in pushes {
                     metrics.clients.push(&recipient.0, alarms.encode());
                 }
-                finish(Some(asked.encode(&reply)));
+                finish(reply.map(|it| asked.encode(&it)));
             }
         }
         metrics.mailbox_bytes.set(store.look_at_room() as i64);

@@ -47,7 +47,7 @@ pub(super) fn page(
         Cursor { timeline: timelines.last().map(|&(id, _)| id).unwrap_or_default(), serial };
     let has_lost_any = serial < lost_through;
     let (posted_through, lost_through) =
-        losses::of_members(database, mailbox, caller, collect.known_audience)?
+        losses::of_members(database, (mailbox, lost_through), caller, collect.known_audience)?
             .unwrap_or((lost_through, lost_through));
     let has_lost = serial < posted_through
         && last_lost::of_members(database, mailbox, collect)?.is_none_or(|it| serial < it);

@@ -62,7 +62,7 @@ pub(super) fn forget_emptied(database: &Connection, capacity_bytes: u64) -> Resu
 /// theirs may build on, if the hub can tell. An audience of zeros stands for the one that the `caller` last named.
 pub(super) fn of_members(
     database: &Connection,
-    mailbox: i64,
+    (mailbox, lost_through): (i64, Serial),
     caller: Key,
     audience: [u8; 32],
 ) -> Result<Option<(Serial, Serial)>> {
@@ -76,6 +76,9 @@ pub(super) fn of_members(
         .query_row(params![mailbox, audience, caller.0], |row| row.try_into())
         .optional()?;
     let Some((key, through)) = own else { return Ok(None) };
+    if through >= lost_through {
+        return Ok(Some((through, through)));
+    }
     // A colleague may know other members than the caller does, and have built on those members' parcels.
     let mut of_colleagues = database.prepare_cached(
         "SELECT max(?3, coalesce(max(min(coalesce(through, lost_through),

@@ -82,3 +82,46 @@ impl Reader {
         self.database.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tideline_mailbox::wire::{Audience, Collect, MailboxId, Parcel, WrappedKey};
+
+    use super::{
+        super::{Store, store::Task},
+        *,
+    };
+
+    #[test]
+    fn the_writer_only_notes_a_first_visit_and_a_reader_gives_the_page() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let mut store = Store::open(Some(&folder.path().join("mailboxes.db")), 1 << 30)?;
+        let (reader, [ann, ben]) = (store.reader(), [1, 2].map(|it| Key([it; 32])));
+        let audience = Audience::new(vec![ann, ben]);
+        let exchange = |keys, parcels| Request::Exchange {
+            mailbox: MailboxId([3; 32]),
+            keys,
+            parcels,
+            slip: None,
+            is_urgent: false,
+            collect: Collect { known_audience: audience.id(), ..Collect::default() },
+        };
+        let key = WrappedKey { id: [4; 32], audience: audience.clone(), wraps: vec![[5; 80]; 2] };
+        let (label, body, signature) = (vec![6], vec![7], [8; 64]);
+        let parcel = Parcel { key: key.id, label, body_hash: [9; 32], signature, body };
+        store.answer(ann, &exchange(vec![key], vec![parcel]), 0);
+
+        let visit = exchange(Vec::new(), Vec::new());
+        assert_eq!(reader.answer(ben, &visit, 0), None);
+        let answers = store.answer_together(
+            [&visit].into_iter(),
+            |request| Task { caller: ben.into(), request, only_notes: true },
+            0,
+        );
+        assert!(matches!(answers[..], [(None, _)]));
+        let reply = reader.answer(ben, &visit, 0);
+        assert!(matches!(&reply, Some(Reply::Page(page)) if page.parcels.len() == 1));
+        assert_eq!(reply, Some(store.answer(ben, &visit, 0)));
+        Ok(())
+    }
+}

@@ -114,6 +114,14 @@ pub struct Store {
     is_crowded: Arc<AtomicBool>,
 }
 
+/// One of a group of requests.
+pub(super) struct Task<'a> {
+    pub caller: Caller,
+    pub request: &'a Request,
+    /// Whether it is enough to note whom the caller heeds, since a [`Reader`] will then make the page.
+    pub only_notes: bool,
+}
+
 /// Who is to be told at once of a post, and what.
 type Pushes = Vec<(Key, Alarms)>;
 
@@ -163,13 +171,13 @@ impl Store {
     }
 
     /// Answers each of some requests, with one sync of the disk for all. If the disk is low or anything
-    /// fails, it answers them one by one.
+    /// fails, it answers them one by one. Otherwise a task that [only notes](Task::only_notes) has no reply.
     pub(super) fn answer_together<T>(
         &mut self,
         mut group: impl Iterator<Item = T>,
-        asked: impl Fn(&T) -> (Caller, &Request),
+        asked: impl Fn(&T) -> Task<'_>,
         now_s: u32,
-    ) -> Vec<(Reply, Pushes)> {
+    ) -> Vec<(Option<Reply>, Pushes)> {
         let (run, capacity_bytes, mut taken) = (self.run, self.capacity_bytes, Vec::new());
         let is_crowded = self.is_crowded.load(Relaxed);
         let mut together = |database: &mut Connection| {
@@ -179,7 +187,12 @@ impl Store {
                 && let Some(next) = group.next()
             {
                 taken.push(next);
-                let (caller, request) = asked(&taken[answers.len()]);
+                let Task { caller, request, only_notes } = asked(&taken[answers.len()]);
+                if let (true, Request::Exchange { mailbox, collect, .. }) = (only_notes, request) {
+                    alarms::listen(&transaction, *mailbox, caller.key, collect.known_audience)?;
+                    answers.push((None, Vec::new()));
+                    continue;
+                }
                 bytes += post_bytes(request);
                 let step = transaction.savepoint()?;
                 let mut reply = match exchange(&step, caller, request, run, capacity_bytes, now_s)?
@@ -194,7 +207,7 @@ impl Store {
                     page.is_crowded = is_crowded;
                 }
                 let pushes = pushes(&transaction, request, &reply);
-                answers.push((reply, pushes));
+                answers.push((Some(reply), pushes));
             }
             transaction.commit().map(|()| answers)
         };
@@ -206,10 +219,10 @@ impl Store {
         if taken.is_empty() {
             taken.extend(group.next());
         }
-        let singly = |(caller, request)| {
+        let singly = |Task { caller, request, .. }| {
             let reply = self.answer(caller, request, now_s);
             let pushes = pushes(&self.database, request, &reply);
-            (reply, pushes)
+            (Some(reply), pushes)
         };
         taken.iter().map(&asked).map(singly).collect()
     }
