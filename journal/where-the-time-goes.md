@@ -245,5 +245,35 @@ Someone who wrote none of the code checked the records with a script of their ow
 No run has told the program's delays from those of packing 40 laptops on a core, and the bug fixes of 0.5.0 were never timed. Only the full size has both the real hubs' crowds and the full dossiers.
 
 1. Where do the slowest hundred edits and returns spend their time: in the save, at the author's gate, on the way, or at the last laptop?
-2. How quick are dossiers whose members all have first call on the cores (`--favoured`), among the same hubs and faults?
+2. How quick are dossiers whose members all have first call on the cores (`nice -20`), among the same hubs and faults?
 3. How many gates are shut at a given moment, and what does a replica say while it is late?
+
+## The fifth run: `146b7e65`
+
+The same seed, sizes and faults as the fourth, but the hubs had eight cores, since the tunnel takes its share. It was run once. [Its report](fleets/fifth.jsonl). No acknowledged edit was lost, exactly the removed were out, and **every dossier ended with one digest.**
+
+| The hundred slowest edits, mean seconds until | Saved | One colleague has it | Half | Nine tenths | All | Whose the last laptops were |
+|---|---|---|---|---|---|---|
+| The morning, which is the brief's peak | 0.0 | 0.1 | 0.4 | 0.6 | 25 | All on one machine of 125, from which its host stole 43% of the time |
+| The peak, ten times that | 2.2 | 1.0 | 3.1 | 5.7 | 38 | 99 on two machines: 45 and 64% stolen |
+| The rush | 0.8 | 2.4 | 3.3 | 5.3 | 21 | 93 on two machines: 56 and 36% stolen |
+
+A colleague can have an edit before its author has the answer. **"Reaches all" measured the worst one or two machines.** A full dossier has members on nearly every machine, so one starved machine makes every edit of twenty dossiers late.
+
+| Found | The measurement | So |
+|---|---|---|
+| Mail is much of a peer's work | The peak cost 1.8% of a core for each peer, and the outage 1.3% with the same typing but no removals. The largest functions looked up what labels name, and wrapped keys. | [Fewer visits](peak.md), and [cheaper lookups](loads.md) |
+| A hub's one writer was full | It was busy all the time whenever reads waited 1 to 4 s, which they did for 20 s of the rush and 25 s after a restart. The machine was half idle. | [Readers make the pages](word-lane.md) |
+| Returns waited for those reads | Laptops with a full dossier and first call on the cores had loaded after 1.0 s of the rush, and caught up after 6.1. Only 2 gates of 52,651 were shut in the morning, and 211 at the peak. | Receive before every hub is heard |
+| The hubs were nearly full | 19,000 to 19,228 links each, of the 19,424 that 20,000 open files allow. That is also why the benchmark of 20,000 failed. | |
+
+**Two faults of the rig.** Priority is not a core of one's own: on the worst machines the favoured laptops still waited for the disk and the tunnel. So the sample now has machines to itself (`--roomy`).
+And one starved machine lost power with saves unanswered. Its colleagues waited for those edits to the end, so 662 returns in six dossiers are in the report as never finished. Without those dossiers, the rush took 5.1, 8.9 and 31 s.
+The report now counts such edits as never saved, and owes them to nobody.
+
+## The questions for the sixth and seventh runs
+
+Machines differ more than builds do, so the old and the new build play the same fresh seed on the same machines. The 300 members of one full dossier have a core each, on 38 more machines.
+
+1. What do the changes gain at full size, for the crowded laptops and for those with a core of their own?
+2. Does the new build keep every promise with real hubs' crowds, power cuts and a split?
