@@ -13,7 +13,7 @@ use crate::{
     Mailbox, VisitError,
     coverage::{Addition, Question, Recipient},
     duty::Carrier,
-    gap::Answer,
+    gap::{Answer, Assurance},
     label::{Label, Report, Served},
     limits, long_work,
     mailbox::colleagues,
@@ -262,18 +262,17 @@ impl<D: Disk> Collector<'_, D> {
                     self.mailbox.spared.note(parcel.serial);
                 }
             }
-            Label::Copy { served, tips, is_gapless } => {
+            Label::Copy { served, tips, assurance } => {
                 let (lacking, read_through) = (self.lacking(tips), contents.grounds.read_through);
                 let is_for_user =
                     poster != self.replica.owner() && self.serves_user(poster, served, contents);
                 if lacking.is_empty() && self.is_member(poster) {
                     is_whole = is_for_user;
-                    let answer = Answer { poster, read_through, is_gapless: *is_gapless };
+                    let answer = Answer { poster, read_through, assurance: *assurance };
                     self.mailbox.gap.note_answer(answer, self.replica);
                     self.mailbox.matched.insert(poster, parcel.serial);
-                    self.mailbox.is_answered |= *is_gapless;
-                    if *is_gapless {
-                        self.mailbox.unvouched_through = 0;
+                    if *assurance == Assurance::Gapless {
+                        (self.mailbox.is_answered, self.mailbox.unvouched_through) = (true, 0);
                     }
                     self.mailbox.awaited.forget(poster);
                     self.mailbox.reported.forget(poster);
@@ -410,8 +409,8 @@ impl<D: Disk> Collector<'_, D> {
             Label::Bare { .. } | Label::Report(_) => return,
         };
         let question = match *label {
-            Label::Copy { is_gapless, .. } if is_gapless || poster == me => {
-                Question::after_answer(is_gapless)
+            Label::Copy { assurance, .. } if assurance == Assurance::Gapless || poster == me => {
+                Question::after_answer(assurance)
             }
             _ => Question::Open,
         };

@@ -24,6 +24,7 @@ use tideline_core::{
 
 use crate::{
     differences::{CutReader, CutWriter},
+    gap::Assurance,
     label::{Grounds, Report, encode_keys},
     limits,
     wire::Serial,
@@ -55,8 +56,8 @@ pub(crate) enum Question {
 
 impl Question {
     /// What an answer of the user's leaves of it.
-    pub fn after_answer(is_gapless: bool) -> Self {
-        if is_gapless { Self::Settled } else { Self::HalfAnswered }
+    pub fn after_answer(assurance: Assurance) -> Self {
+        if assurance == Assurance::Gapless { Self::Settled } else { Self::HalfAnswered }
     }
 }
 

@@ -58,14 +58,26 @@ pub(crate) struct Answer {
     pub poster: Key,
     /// The last parcel that its poster had read.
     pub read_through: Serial,
-    /// Whether its poster had missed none up to that one.
-    pub is_gapless: bool,
+    /// How far its poster speaks for others, up to that one.
+    pub assurance: Assurance,
+}
+
+/// What an answer says beyond its poster's own copy, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Assurance {
+    /// Nothing, since its poster has a gap too.
+    OwnCopy,
+    /// Its poster has no doubt that colleagues come to this hub. But she may lack the work in parcels
+    /// that were not sealed for her.
+    HubInUse,
+    /// Its poster has missed nothing.
+    Gapless,
 }
 
 impl Answer {
     /// One that did not come by this mailbox, and so speaks only for its poster's own copy.
     pub fn from_elsewhere(poster: Key) -> Self {
-        Self { poster, read_through: Serial::MAX, is_gapless: false }
+        Self { poster, read_through: Serial::MAX, assurance: Assurance::OwnCopy }
     }
 }
 
@@ -198,13 +210,14 @@ impl Gap {
     }
 
     pub fn note_answer<D: Disk>(&mut self, answer: Answer, replica: &Replica<D>) {
-        let Answer { poster, read_through, is_gapless } = answer;
-        self.has_begun |= is_gapless;
+        let Answer { poster, read_through, assurance } = answer;
+        let is_gapless = assurance == Assurance::Gapless;
+        self.has_begun |= assurance >= Assurance::HubInUse;
         self.unreadable
             .retain(|&key, serial| read_through < *serial || !(is_gapless || key == poster));
         self.loss.iter_mut().for_each(|it| it.note_answer(answer, replica));
         match self.doubt.as_mut().filter(|it| it.through <= read_through) {
-            Some(_) if is_gapless => self.doubt = None,
+            Some(_) if assurance >= Assurance::HubInUse => self.doubt = None,
             Some(doubt) => _ = doubt.answered.insert(poster),
             None => {}
         }

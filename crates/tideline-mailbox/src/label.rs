@@ -7,6 +7,7 @@ use tideline_core::{
 };
 
 use crate::{
+    gap::Assurance,
     limits,
     lost_work::decode_lost_tips,
     shelf::Part,
@@ -44,8 +45,8 @@ pub(crate) enum Label {
     /// If it lists `parts`, it has no body of its own, and stands for [those](crate::shelf).
     Pack { served: Served, ends: Vec<Name>, removals: Vec<OpId>, is_needed: bool, parts: Vec<Part> },
     /// There is no body. Whoever holds these tips has a complete copy, and those served should.
-    /// It also answers whoever has a [gap](crate::gap), and says if its poster has missed nothing.
-    Copy { served: Served, tips: Vec<Name>, is_gapless: bool },
+    /// It also answers whoever has a [gap](crate::gap), and says how far its poster speaks for others.
+    Copy { served: Served, tips: Vec<Name>, assurance: Assurance },
     /// There is no body. The poster says what they hold, so that others can leave the rest.
     Report(Report),
 }
@@ -136,8 +137,12 @@ impl Label {
                     out.put_list(parts, Part::encode);
                 }
             }
-            Self::Copy { served, tips, is_gapless } => {
-                out.put_byte(if *is_gapless { 7 } else { 2 });
+            Self::Copy { served, tips, assurance } => {
+                out.put_byte(match assurance {
+                    Assurance::OwnCopy => 2,
+                    Assurance::HubInUse => 13,
+                    Assurance::Gapless => 7,
+                });
                 out.put_bytes(&served.0);
                 out.put_list(tips, Name::encode);
             }
@@ -177,10 +182,14 @@ impl Label {
                 is_needed: from.flag()?,
                 parts: if kind == 1 { Vec::new() } else { Part::decode_list(from)? },
             },
-            kind @ (2 | 7) => Self::Copy {
+            kind @ (2 | 7 | 13) => Self::Copy {
                 served: served(from)?,
                 tips: decode_names(from)?,
-                is_gapless: kind == 7,
+                assurance: match kind {
+                    2 => Assurance::OwnCopy,
+                    13 => Assurance::HubInUse,
+                    _ => Assurance::Gapless,
+                },
             },
             kind @ (3 | 8) => Self::Report(Report {
                 tips: decode_names(from)?,

@@ -12,7 +12,13 @@ use tideline_core::{
 };
 use tideline_sync::{Disk, Replica};
 
-use crate::{gap::Answer, label::encode_keys, limits, removals, slip::Slip, wire::Serial};
+use crate::{
+    gap::{Answer, Assurance},
+    label::encode_keys,
+    limits, removals,
+    slip::Slip,
+    wire::Serial,
+};
 
 const WHAT: &str = "a mailbox's loss";
 
@@ -71,7 +77,7 @@ impl Loss {
             return;
         }
         self.answered.insert(answer.poster);
-        if answer.is_gapless {
+        if answer.assurance == Assurance::Gapless {
             self.is_unnamed = false;
             self.slips.remove(&answer.poster);
             self.slips.values_mut().for_each(|it| it.ends.retain(|it| replica.may_count(it)));

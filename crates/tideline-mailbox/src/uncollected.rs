@@ -9,7 +9,12 @@ use tideline_core::{
 };
 use tideline_sync::{Access, Disk, Replica};
 
-use crate::{Mailbox, gap::Answer, limits, mailbox::colleagues};
+use crate::{
+    Mailbox,
+    gap::{Answer, Assurance},
+    limits,
+    mailbox::colleagues,
+};
 
 /// Why work that was left at a hub is not here. The gravest comes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,6 +177,17 @@ impl Mailbox {
     /// Whether the user is to ask colleagues for an answer.
     pub(crate) fn has_gap<D: Disk>(&self, replica: &Replica<D>) -> bool {
         self.gap.is_open(replica) || self.awaited.lacking(replica).next().is_some()
+    }
+
+    /// How far an answer of the user's speaks for others.
+    pub(crate) fn assurance<D: Disk>(&self, replica: &Replica<D>) -> Assurance {
+        if !self.is_gapless(replica) || self.lacks_elsewhere {
+            Assurance::OwnCopy
+        } else if self.is_unvouched() {
+            Assurance::HubInUse
+        } else {
+            Assurance::Gapless
+        }
     }
 
     /// Whether the replica has all that members have ever left here, as far as can be known.

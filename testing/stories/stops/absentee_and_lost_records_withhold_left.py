@@ -1,14 +1,11 @@
 """A laptop that has lost all that it knew of an emptied hub does not call its work left there, though a colleague knows that the hub is in use.
 
 The hub is emptied, and Ben loses every record of it, as with a new disk. He rightly doubts the hub, and asks. A power cut has taken Cat's record of the
-mailbox, which is never synced; here it is deleted. She finds a parcel that was sealed for Dee alone, and so answers only for herself. Ann never comes.
+mailbox, which is never synced; here it is deleted. She finds a parcel that was sealed for Dee alone, and so cannot vouch for all work. Ann never comes.
 With CONTROL=1 Cat keeps her record.
 
 Promise: a hub that is wiped costs only time.
 Right result: once Cat has answered, `sync` tells Ben that his work is left.
-
-Fails with: does not say that his work is left
-Known issue: Work that is not called left
 """
 from office import *
 from hubs import Hub, office, sync_says_left, visit

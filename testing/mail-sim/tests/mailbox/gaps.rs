@@ -181,6 +181,27 @@ fn a_lost_record_raises_no_doubt_of_a_wiped_hub_that_was_in_use_within_a_month()
     Ok(())
 }
 
+/// Cy has lost her record, and finds a parcel for Dee alone. Ann never comes.
+#[test]
+fn a_colleague_who_cannot_vouch_for_all_work_still_ends_a_doubt_of_the_hub() -> Result<()> {
+    let people = [("ben", Role::Admin), ("cy", Role::Editor), ("dee", Role::Editor)];
+    let mut office = Office::with(&people, 0)?;
+    office.visits(&["ann", "ben", "cy", "dee"])?;
+    let in_use_at_s = office.people["cy"].mailbox.in_use_at_s();
+    office.hub.store = Store::open(None, u64::MAX)?;
+    for name in ["ben", "cy"] {
+        office.restore(name, office.people[name].laptop.home(), &[])?;
+    }
+    office.person("cy")?.mailbox.recall_in_use(in_use_at_s);
+    office.remove("ben", "dee")?;
+    office.write("ben", "Back. ")?;
+    office.visits(&["ben", "dee", "ben"])?;
+    assert!(!office.says_all_is_left("ben"));
+    office.visits(&["cy", "ben"])?;
+    assert!(office.says_all_is_left("ben"));
+    Ok(())
+}
+
 /// Ann's clock jumps by a month, so her visit is her last. Ben has been away for only a day.
 /// He cannot tell that from any other wipe, so he is told just what is known.
 #[test]
