@@ -83,6 +83,29 @@ fn the_only_copy_of_a_removal_counts_again_after_the_whole_log_is_lost() -> Resu
     Ok(())
 }
 
+/// Eve has given her report to Ann alone, and never comes back.
+#[test]
+fn so_it_does_if_it_follows_a_long_report_that_no_member_holds() -> Result<()> {
+    let sandbox = Sandbox::new()?;
+    let ann = founder(&sandbox)?;
+    let eve = colleague(&sandbox, &ann, "Eve", "editor")?;
+    let bob = colleague(&sandbox, &ann, "Bob", "editor")?;
+    let report = String::from_iter((0..8000).map(|nth| format!("Item {nth}. ")));
+    eve.run(&format!("edit d notes --at 0 --insert '{report}'"))?;
+    ann.receive("d", &eve)?;
+    ann.run("revoke d Eve --yes")?;
+    let id = ann.field("status d", "dossier")?;
+    fs::remove_file(ann.home().join(format!("dossiers/{id}.db")))?;
+
+    ann.receive("d", &bob)?;
+    bob.receive("d", &ann)?;
+    for holder in [&ann, &bob] {
+        assert_eq!(standing(holder, &eve)?, "final");
+        assert!(holder.run("cat d notes")? == format!("{report}The tide"));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_removal_that_has_fallen_bars_nobody_once_there_is_word_of_all_that_was_lost() -> Result<()> {
     for has_proofs in [true, false] {

@@ -48,11 +48,17 @@ impl ProofRecords {
             matches!(&copies, [Some(first), Some(second)] if first.starts_with(second));
         let distinct = if is_in_first { 1 } else { 2 };
         copies.iter().take(distinct).flatten().for_each(|it| self.proofs.recall(replica, it, now));
+        Proofs::recall_long_past(replica, || self.records.get(record::PROOFS_PAST).ok()?, now);
     }
 
     /// Brings both copies up to date. If that fails, the inventory still bars whoever is removed.
     pub fn save(&mut self, replica: &Replica<LogDisk>) {
         let has_grown = self.proofs.update(replica);
+        if let Some(past) = self.proofs.take_long_past()
+            && let Err(error) = self.records.put(record::PROOFS_PAST, &past)
+        {
+            tracing::debug!(%error, "the past of a removal could not be saved");
+        }
         if !(has_grown || self.is_in_doubt) || self.proofs.size_bytes() == 0 {
             return;
         }

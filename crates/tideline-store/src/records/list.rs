@@ -308,6 +308,10 @@ pub const QUEUES: Record = Record::durable("queues");
 /// If lost: the inventory bars the subjects of those that the log has lost too.
 pub const PROOFS: Record = Record::fact("proofs");
 
+/// The user's latest removals and votes, with the work that they follow.
+/// If lost: one that the log loses too may stay a notice, until an admin repeats it.
+pub const PROOFS_PAST: Record = Record::cache("proofs-past");
+
 /// What each account has used of its quotas.
 /// If lost: they are full again.
 pub const QUOTAS: Record = Record::cache("quotas");

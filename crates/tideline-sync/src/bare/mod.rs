@@ -12,7 +12,7 @@ mod waiting;
 mod witnesses;
 
 pub(crate) use making::{Hearer, word, word_without};
-pub(crate) use recent_past::with_recent_past;
+pub(crate) use recent_past::{long_past, with_recent_past};
 use tideline_core::{
     Key, Malformed, OpId, Signature,
     codec::{Put, Reader},

@@ -5,6 +5,9 @@
 //!
 //! A notice cannot be applied. So the latest operations that may be on no other disk are also kept
 //! [bare](crate::bare), just as a colleague would be sent them, and count again once the rest of their past is back.
+//!
+//! A spare has only some seconds of that past. The rest may be on no other disk either, or only on that of the
+//! person removed. So the author of a removal also keeps its **long past**, which is read only after a loss.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -12,15 +15,16 @@ use std::{
 };
 
 use tideline_core::{
-    Notice, OpId,
+    Notice, OpId, Permissions,
     codec::{Put, Reader},
     graph::Cut,
 };
 
 use crate::{
-    Bare, Disk, Event, Millis, Replica,
+    Access, Bare, Disk, Event, Millis, Replica,
     bare::{self, Hearer},
     limits,
+    session::Local,
 };
 
 /// The removals and votes that have had any effect, with their past, ancestors first. Of a longer past
@@ -37,6 +41,8 @@ pub struct Proofs {
     recalled: BTreeSet<OpId>,
     /// How many applied permission operations there were at the last update.
     examined: usize,
+    /// The encoding of a long past that the host has yet to take.
+    long_past: Option<Vec<u8>>,
 }
 
 /// As many of the last encodings to be added as there is room for.
@@ -97,6 +103,7 @@ impl Proofs {
         let unspared = latest.filter(|&&it| !self.recalled.contains(&ledger.id(it)));
         let unspared = Vec::from_iter(unspared.filter_map(|&entry| permissions.notice(entry)));
         if !unspared.is_empty() {
+            let is_own = unspared.iter().any(|it| it.permission.author == replica.owner());
             let (mut local, nothing) = (replica.local(0), &Cut::default());
             // A pack with edits lists the removals that they heed, which takes a walk of the whole ledger.
             let is_long = applied >= limits::PROOFS_REVIEWED;
@@ -106,8 +113,39 @@ impl Proofs {
             let word =
                 if is_long { word } else { bare::with_recent_past(local, word, local.me, nothing) };
             self.add_spares(word.bare());
+            if is_own && !is_long {
+                self.make_long_past(replica, local);
+            }
         }
         !new.is_empty()
+    }
+
+    /// It follows each of the user's latest proofs, since a vote or a repetition may link less than the removal did.
+    fn make_long_past<D: Disk>(&mut self, replica: &Replica<D>, local: Local) {
+        let Permissions { ledger, .. } = local.permissions;
+        let own = ledger.authored_by(local.me).iter().rev().take(limits::SPARED_OPERATIONS);
+        let own = own.filter(|&&it| self.added.contains(&ledger.id(it)));
+        let own = Vec::from_iter(own.filter_map(|&it| local.permissions.op_of(it)));
+        if let Some(past) = bare::long_past(local, &own, &replica.held_twice()) {
+            past.encode(self.long_past.insert(Vec::new()));
+        }
+    }
+
+    /// What is to replace the long past that the host keeps for [`Proofs::recall_long_past`], if anything is.
+    pub fn take_long_past(&mut self) -> Option<Vec<u8>> {
+        self.long_past.take()
+    }
+
+    /// Gives `replica` the long past that was `kept`, if that may complete any of the proofs that it has recalled.
+    pub fn recall_long_past<D: Disk>(
+        replica: &mut Replica<D>,
+        kept: impl FnOnce() -> Option<Vec<u8>>,
+        now: Millis,
+    ) {
+        if replica.notices().iter().any(|it| it.permission.author == replica.owner()) {
+            let past = kept().and_then(|it| Bare::decode(&mut Reader::new(&it)).ok());
+            replica.hold_spares(Vec::from_iter(past), now);
+        }
     }
 
     fn add_spares(&mut self, spares: &[Bare]) {
@@ -138,7 +176,7 @@ impl Proofs {
     pub fn recall<D: Disk>(&mut self, replica: &mut Replica<D>, kept: &[u8], now: Millis) {
         let (dossier, from) = (replica.dossier.id(), &mut Reader::new(kept));
         let notices = from.list(usize::MAX, "proofs", Notice::decode).unwrap_or_default();
-        let mut spares = from.list(usize::MAX, "spares", Bare::decode).unwrap_or_default();
+        let spares = from.list(usize::MAX, "spares", Bare::decode).unwrap_or_default();
         let ids = Vec::from_iter(notices.iter().map(|it| it.permission.id(dossier)));
         if self.spares.items.is_empty() {
             self.add_spares(&spares);
@@ -147,16 +185,32 @@ impl Proofs {
         let ledger = replica.dossier.permissions().ledger;
         let lost = notices.into_iter().zip(ids).filter(|it| ledger.find(it.1).is_none());
         replica.hold_lost_proofs(lost.map(|it| it.0).collect(), now);
-
-        let permissions = replica.dossier.permissions();
-        let is_notice =
-            |id| permissions.ledger.find(id).is_some_and(|it| permissions.op_of(it).is_none());
-        spares.retain(|it| is_notice(it.id) && !it.is_forged(dossier));
-        replica.handle_bare(&spares, None, now);
+        replica.hold_spares(spares, now);
     }
 }
 
 impl<D: Disk> Replica<D> {
+    /// Some of what two connected members are known to hold.
+    fn held_twice(&self) -> Cut {
+        let members = self.holdings().filter(|&(peer, _)| self.access(peer) == Access::Member);
+        let mut twice = Cut::default();
+        for pair in Vec::from_iter(members.map(|(_, held)| held)).windows(2) {
+            let mut both = pair[0].clone();
+            both.intersect(pair[1]);
+            twice.merge(&both);
+        }
+        twice
+    }
+
+    /// Holds those of some spares whose operations are only notices.
+    fn hold_spares(&mut self, mut spares: Vec<Bare>, now: Millis) {
+        let permissions = self.dossier.permissions();
+        let is_notice =
+            |id| permissions.ledger.find(id).is_some_and(|it| permissions.op_of(it).is_none());
+        spares.retain(|it| is_notice(it.id) && !it.is_forged(self.dossier.id()));
+        self.handle_bare(&spares, None, now);
+    }
+
     /// Holds those of some proofs that still have any effect as notices.
     fn hold_lost_proofs(&mut self, mut lost: Vec<Notice>, now: Millis) {
         let dossier = self.dossier.id();
