@@ -76,7 +76,7 @@ impl Service {
         // A bar outlasts an accepted loss, and would not bind the new dossier.
         let own = now.now().own_bars().everyone;
         request.without.extend(barred.iter().chain(&own).map(ToString::to_string));
-        let me = self.peer.key();
+        let (me, struck) = (self.peer.key(), self.struck_keys());
         let plan = move || {
             let mut copy = now.clone();
             if let Some(ouster) = ouster.map(|it| now.ouster_of(me).unwrap_or(it)) {
@@ -84,6 +84,8 @@ impl Service {
                 let left = Company::left_by(&ouster, &copy.now(), &now.now(), &request)?;
                 request.without.extend(left.iter().map(ToString::to_string));
             }
+            let members = struck.iter().filter(|&&key| copy.roster().role(key).is_some());
+            request.without.extend(members.map(ToString::to_string));
             let company = Company::of(&copy.now(), me, &request)?;
             let company = company.without_the_barred(&copy.now(), inheritance, request)?;
             Ok(Plan { now, copy, surveys, company })

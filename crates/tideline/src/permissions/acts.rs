@@ -225,11 +225,16 @@ impl Service {
         Ok(())
     }
 
-    /// The keys on a card that is to be granted which are known to be lost, or to have left.
+    /// If an act gives a seat, the keys that are known to be lost, or to have left.
     async fn unfit_for(&self, intention: &Intention) -> BTreeSet<Key> {
-        let Intention::Grant(Grant { who, .. }) = intention else { return BTreeSet::new() };
-        let Some(Ok(card)) = CardText::find(who) else { return BTreeSet::new() };
-        self.hear_of_unfit_keys([card.keys()]).await
+        match intention {
+            Intention::Grant(Grant { who, .. }) => match CardText::find(who) {
+                Some(Ok(card)) => self.hear_of_unfit_keys([card.keys()]).await,
+                _ => self.struck_keys(),
+            },
+            Intention::ReplaceKey(_) => self.struck_keys(),
+            _ => BTreeSet::new(),
+        }
     }
 
     /// Works out on a copy what an act would change.
@@ -309,7 +314,7 @@ impl Service {
             let plan = match &outline {
                 Some(outline) => {
                     let mut plan = outline.plan(&intention, &basis.copy, peer.signer())?;
-                    plan.note_readmissions(&intention, basis.inheritance.as_ref())?;
+                    plan.note_readmissions(&intention, basis.inheritance.as_ref(), &basis.struck)?;
                     plan
                 }
                 None => checked_unshown(basis.plan(&intention, &risks, peer.signer())?)?,
@@ -400,6 +405,8 @@ pub(super) struct Basis {
     /// What colleagues have shown, and have yet to send.
     pub awaited: Vec<(Key, Name)>,
     inheritance: Option<Inheritance>,
+    /// The keys that get a seat only if the signer names them. Those of a card are for its admission to judge.
+    struck: BTreeSet<Key>,
     /// What a grant to a card has to record, unless that is all there.
     admission: Option<Admission>,
 }
@@ -429,7 +436,9 @@ impl Basis {
             };
             admission = door.admission(&Entrant::with_card(card, name.clone()), (*role).into())?;
         }
-        Ok(Self { copy: desk.dossier().clone(), holdings, barred, awaited, inheritance, admission })
+        let struck = if admission.is_none() { unfit.clone() } else { BTreeSet::new() };
+        let copy = desk.dossier().clone();
+        Ok(Self { copy, holdings, barred, awaited, inheritance, struck, admission })
     }
 
     pub fn plan<'a>(
@@ -449,7 +458,7 @@ impl Basis {
         }
         plan.note_replaced_bar(&self.barred);
         plan.remove_the_freed(&self.barred, &Risks::named(&risks.keep, &self.copy.now())?)?;
-        plan.note_readmissions(intention, self.inheritance.as_ref())?;
+        plan.note_readmissions(intention, self.inheritance.as_ref(), &self.struck)?;
         Ok(plan)
     }
 }

@@ -76,7 +76,8 @@ impl Door<'_> {
         let role_of = |key| view.permissions().roster.role(key);
         let is_out = |key| {
             (view.permissions().ledger.names(key) || self.inheritance.is_some())
-                && Readmission::of(self.dossier, self.inheritance, key, None).is_some()
+                && Readmission::of(self.dossier, self.inheritance, &BTreeSet::new(), key, None)
+                    .is_some()
         };
         if present.is_none() && entrant.keys.iter().any(|&key| is_out(key)) {
             let hint =

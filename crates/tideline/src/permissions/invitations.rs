@@ -1,5 +1,6 @@
 //! Inviting by a link, and approving whoever asks to join with it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -110,7 +111,8 @@ pub async fn requests(service: &Service, dossier: &str) -> Result<JoinRequests, 
     let (copy, invitations) = (service.copy(dossier).await?, service.peer.invitations(id).await?);
     let standing = |key| copy.permissions().roster.standing(key);
     let (waiting, inheritance) = (waiting(&invitations, standing), service.inheritance(id).await?);
-    let describe = |(it, key)| JoinRequest::of(it, key, &copy, inheritance.as_ref());
+    let struck = service.struck_keys();
+    let describe = |(it, key)| JoinRequest::of(it, key, &copy, inheritance.as_ref(), &struck);
     let unanswered = invitations.iter().filter(|it| it.askers().next().is_none() && it.is_open());
     // A link that junk has crowded may have no request on which to say so.
     let hidden = unanswered.clone().filter(|it| it.is_crowded()).map(|Invitation { name, .. }| {
@@ -180,12 +182,13 @@ async fn sign_approval(
     let standing = |key| copy.permissions().roster.standing(key);
     let theirs = waiting(&invitations, standing).filter(|&(_, key)| key == who);
     let theirs = Vec::from_iter(theirs.map(|(invitation, _)| invitation));
-    let inheritance = service.inheritance(id).await?;
+    let (inheritance, struck) = (service.inheritance(id).await?, service.struck_keys());
     let invitation = match (theirs.as_slice(), shown) {
         ([], _) => return Err(not_waiting()),
         ([only], None) => {
             let is_expected = copy.now().person_name(who) == Some(&only.name);
-            let readmission = Readmission::of(&copy, inheritance.as_ref(), who, Some(&only.name));
+            let readmission =
+                Readmission::of(&copy, inheritance.as_ref(), &struck, who, Some(&only.name));
             if let Some(it) = readmission.filter(|it| it.must_be_named() || !is_expected) {
                 let cause = format!("nothing was signed. {}", it.caution().trim_end_matches('.'));
                 let hint = "to let it back in, run `tideline approve` without --json, or give the \
@@ -201,7 +204,7 @@ async fn sign_approval(
         }
         (all, Some(shown)) => all
             .iter()
-            .find(|it| JoinRequest::of(it, who, &copy, inheritance.as_ref()) == shown)
+            .find(|it| JoinRequest::of(it, who, &copy, inheritance.as_ref(), &struck) == shown)
             .ok_or_else(|| {
                 let cause = "that request is no longer as you were shown it";
                 Kind::Conflict.because(cause, "nothing was signed; ask again to see anew")
@@ -239,8 +242,10 @@ impl JoinRequest {
         key: Key,
         dossier: &Dossier,
         inheritance: Option<&Inheritance>,
+        struck: &BTreeSet<Key>,
     ) -> Self {
-        let readmission = Readmission::of(dossier, inheritance, key, Some(&invitation.name));
+        let readmission =
+            Readmission::of(dossier, inheritance, struck, key, Some(&invitation.name));
         let crowding = match invitation.requests.len() {
             _ if invitation.is_crowded() => Some(
                 "So many keys have asked with this link that the right one may be left out. It has \

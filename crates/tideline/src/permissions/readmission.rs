@@ -2,7 +2,9 @@
 //! holds for every act that gives a seat.
 //!
 //! Only a grant that names the key can do it, and its preview says that the key was removed. If the key
-//! has been replaced, or would come back under another name, a plain yes is not enough.
+//! has been replaced or struck, or would come back under another name, a plain yes is not enough.
+
+use std::collections::BTreeSet;
 
 use tideline_core::{Action, Dossier, Inheritance, Key, Permissions};
 
@@ -29,18 +31,23 @@ enum Cause {
     InvitationUndone,
     /// It was removed from a dossier from which this one was moved.
     RemovedBeforeMove,
+    /// It is [struck](crate::people), and so should be out, whatever this dossier knows of it.
+    Struck,
 }
 
 impl Readmission {
-    /// What it would be to let `who` in under `name`, if that key has been in and is out.
+    /// What it would be to let `who` in under `name`, if that key has been in and is out, or is among the `struck`.
     pub fn of(
         dossier: &Dossier,
         inheritance: Option<&Inheritance>,
+        struck: &BTreeSet<Key>,
         who: Key,
         name: Option<&str>,
     ) -> Option<Self> {
         let Permissions { ledger, roster, .. } = dossier.permissions();
-        let cause = if roster.role(who).is_some() {
+        let cause = if struck.contains(&who) {
+            Cause::Struck
+        } else if roster.role(who).is_some() {
             return None;
         } else if ledger.replacements(roster).any(|(old, _)| old == who) {
             Cause::Replaced
@@ -59,7 +66,7 @@ impl Readmission {
 
     /// Whether it is likely to be a mistake, so that the signer must name the key as one to readmit.
     pub fn must_be_named(&self) -> bool {
-        self.is_renamed || self.cause == Cause::Replaced
+        self.is_renamed || matches!(self.cause, Cause::Replaced | Cause::Struck)
     }
 
     /// The warning to whoever would sign it.
@@ -74,6 +81,7 @@ impl Readmission {
                 "This key is out of the dossier because the admin who invited it was removed."
             }
             Cause::RemovedBeforeMove => "This key was removed from the dossier before its move.",
+            Cause::Struck => "This key has been reported lost, or as that of someone who has left.",
         };
         match self.person.name.as_ref().filter(|_| self.is_renamed) {
             Some(name) => format!("{fact} It was known here as “{name}”."),
@@ -89,6 +97,7 @@ impl Plan<'_> {
         &mut self,
         intention: &Intention,
         inheritance: Option<&Inheritance>,
+        struck: &BTreeSet<Key>,
     ) -> Result<(), Problem> {
         let (Permissions { ledger, roster, .. }, after) =
             (self.before.permissions(), self.after.graph().ledger());
@@ -99,13 +108,13 @@ impl Plan<'_> {
                 continue;
             }
             let name = self.names.get(&who).map(String::as_str);
-            let readmission = Readmission::of(self.before, inheritance, who, name);
+            let readmission = Readmission::of(self.before, inheritance, struck, who, name);
             // A thief who has the old key may well have removed the new one.
             let thief = after.key_replaced_by(entry);
             let mut revocations = ledger.revocations_of(who).iter();
             let is_revoked = revocations
                 .any(|&it| roster.stands(it) && Some(ledger.get(it).author) != thief)
-                || readmission.as_ref().is_some_and(|it| it.cause == Cause::RemovedBeforeMove);
+                || !ledger.names(who) && inheritance.is_some_and(|it| it.has_removed(who));
             if is_revoked && !matches!(intention, Intention::Grant(_)) {
                 let person = Person::of(&self.before.now(), who);
                 let fate = if roster.role(who).is_some() { "demoted" } else { "removed" };
