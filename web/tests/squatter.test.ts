@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { barer, keptIn, putKept } from "./support/kept";
 import { expect, type Page } from "@playwright/test";
 import type { Laptop } from "./support/laptop";
-import { sheet, test, truth, visit } from "./support/office";
+import { press, sheet, test, truth, visit } from "./support/office";
 
 /** Stops the peer, and has someone else answer for every file while `meanwhile` runs. */
 async function squat(ann: Laptop, script: string, meanwhile: () => Promise<unknown>) {
@@ -140,6 +140,24 @@ test("typing that his page has altered is shown, and not saved", async ({ office
   await page.reload();
   await expect(truth(page)).toContainText("Some of your typing is not saved");
   expect(await office.text(ann)).toBe("We pay");
+});
+
+test("so is a suggestion that his page has altered", async ({ office }) => {
+  const [ann] = await office.found("We pay");
+  const [page, bare] = [await office.open(ann), await barer(ann)];
+  await press(page, "Suggesting");
+  await squat(ann, "", async () => {
+    await page.keyboard.insertText(" 400");
+    await expect.poll(() => keptIn(page, "suggested/")).toHaveLength(1);
+    await page.reload();
+    const [[name, kept]] = await keptIn(page, "suggested/");
+    expect(kept).toMatch(/^encrypted:/);
+    await putKept(page, name, bare(name, kept).replaceAll(" 400", " 900"));
+  });
+  await page.reload();
+  await expect.poll(() => keptIn(page, "suggested/")).toEqual([]);
+  expect((await office.ask(ann, "suggestions")).listed).toEqual([]);
+  await expect(truth(page)).toContainText("Some of your typing is not saved");
 });
 
 test("a page with which he answers a request is not taken for the peer's answer", async ({

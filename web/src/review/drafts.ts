@@ -5,7 +5,7 @@ import { signal } from "@preact/signals";
 import { Problem } from "../peer/client";
 import type { Dossier } from "../peer/dossier";
 import type { Moment, Suggest } from "../peer/types";
-import { isOnDisk, keep, keptAs, keptUnder, loading, reread } from "../text/kept";
+import { isAuthentic, isOnDisk, keep, keptAs, keptUnder, loading, reread } from "../text/kept";
 import { strand, suggestedPassage } from "../text/stranded";
 import { isIdle, type Place, placeOf, type Proposal, toRequest } from "./proposal";
 
@@ -189,12 +189,16 @@ export class Drafts {
   };
 }
 
-/** Saves what closed editors have left of a document's suggestions, and shows as unsaved whatever has lost its place. */
+/** Saves what closed editors have left of a document's suggestions, and shows as unsaved whatever has lost its place or may be forged. */
 export async function rescueSuggestions(dossier: Dossier, document: string) {
   await loading;
   const saveLeft = async (name: string) => {
     await reread(name);
     const requests: Suggest[] = JSON.parse(keptAs(name) ?? "[]");
+    if (requests.length && !isAuthentic(name)) {
+      strand(document, requests.map(suggestedPassage));
+      return void (await keep(name));
+    }
     for (const request of [...requests]) {
       await saveKept(dossier, document, request);
       requests.shift();

@@ -63,6 +63,11 @@ export function keptAs(name: string): string | undefined {
   return all.peek().get(name);
 }
 
+/** Whether only a page that was let in can have written it. Any page at this address can write a bare one. */
+export function isAuthentic(name: string): boolean {
+  return isEncrypted(stored.get(name) ?? "") && all.peek().has(name);
+}
+
 export function isOnDisk(name: string): boolean {
   return !unwritten.has(name);
 }
