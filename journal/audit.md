@@ -313,7 +313,6 @@ Four storms left *proof* untested after a wait of 30 s. In the one that was trac
 
 ### What can still fail by chance
 
-- **A removal is lost from every log, with more unsent work than its spare holds.** Its subject is cut off until an admin repeats it, which is a limit, and breaks *convergence* or *exhibits*. If it had won a duel, *exhibits* also calls its author removed. No check excuses either.
-- **Work is not called left,** if a laptop and its hub lose their disks, the attacker is still a member and so never answers, and no colleague can vouch for all. `stops/absentee_and_lost_records_withhold_left` forces it. A colleague who has only lost her record could vouch, if her last whole visit were kept durably too.
+- **A removal is lost with its author's whole disk, and follows over 6 KiB of work that no member holds.** A lost log alone [no longer does it](bugs/removal_is_lost_with_the_work_that_it_follows.md). Its subject is cut off until an admin repeats it, which is a limit, and breaks *convergence* or *exhibits*. If it had won a duel, *exhibits* also calls its author removed. No check excuses either.
 - **A restored home waits again after a crash.** That has only left errands untested. `stops/restored_home_waits_again_after_a_crash` forces it.
 - **None of eight storms tests the ten promises that are waited for.** Seed 1 usually leaves *told* untested, and seed 2 nearly always tests all ten.
