@@ -24,12 +24,14 @@ use super::{
 };
 use crate::{
     Kind, Person, Problem, Service, Viewed,
+    editor::claimed_times::ClaimedTimes,
     exhibits::{
         self,
         excluded::{ExcludedExhibit, is_waiting},
     },
     history::why::{self, Explanation, Ground},
     lookup,
+    permissions::order,
     service::Desk,
     sharing::{origin_of, share_out},
 };
@@ -401,6 +403,22 @@ impl Authors {
     fn passages<'a>(&self, dossier: &'a Dossier) -> impl Iterator<Item = core::Passage> + use<'a> {
         self.read.clone().into_iter().flat_map(|author| dossier.excluded_passages(author))
     }
+
+    /// The same, in an order that is every laptop's. The text has its documents in the order of arrival.
+    fn passages_to_list(&self, dossier: &Dossier) -> Vec<core::Passage> {
+        let (view, graph) = (dossier.now(), dossier.graph());
+        let (mut all, mut ids) = (Vec::new(), BTreeMap::new());
+        for &author in &self.read {
+            let mut theirs = dossier.excluded_passages(author);
+            theirs.sort_by_cached_key(|core::Passage { root, op, reformatting, .. }| {
+                let id = *ids.entry(*root).or_insert_with(|| graph.id(graph.origin(*root).0));
+                let age = reformatting.as_ref().map(|_| origin_of(graph, *op));
+                (age.is_some(), view.document_name(*root), id, age)
+            });
+            all.append(&mut theirs);
+        }
+        all
+    }
 }
 
 fn authors(dossier: &Dossier) -> impl Iterator<Item = Key> {
@@ -412,8 +430,10 @@ impl Listing {
         let (view, dismissed) = (dossier.now(), Dismissed::load(records));
         let by = self.by.as_ref().map(|by| lookup::person(&view, by)).transpose()?;
         let authors = Authors::of(dossier, by);
-        let (read, waiting): (Vec<_>, Vec<_>) =
-            authors.passages(dossier).partition(|passage| dismissed.contains(dossier, passage));
+        let (read, waiting): (Vec<_>, Vec<_>) = authors
+            .passages_to_list(dossier)
+            .into_iter()
+            .partition(|passage| dismissed.contains(dossier, passage));
         let all = waiting.iter().map(|it| (it, false)).chain(read.iter().map(|it| (it, true)));
         let mut rest = all.skip(self.skip.unwrap_or(0));
         let listed = Vec::from_iter(rest.by_ref().take(PASSAGES_LISTED));
@@ -457,15 +477,22 @@ impl Listing {
     }
 }
 
-/// The excluded operations that are not text.
+/// The excluded operations that are not text, in an order that is every laptop's.
 fn others(dossier: &Dossier, by: Option<Key>) -> Vec<Op> {
     let (view, graph) = (dossier.now(), dossier.graph());
-    let permissions = view.ledger().entries().map(|entry| graph.op_of(entry));
+    let permissions = order::entries(&view, &ClaimedTimes::in_graph(graph));
+    let permissions = permissions.into_iter().map(|entry| graph.op_of(entry));
     let edits = authors(dossier).flat_map(|author| view.excluded_edits(author)).filter(|piece| {
         !piece.is_note()
             && matches!(piece.effect(), Effect::Edit(edit) if !matches!(edit, Edit::Delete { .. }))
     });
-    let all = permissions.filter(|&op| view.is_excluded(op)).chain(edits.map(|it| it.first()));
+    let mut edits = Vec::from_iter(edits.map(|it| it.first()));
+    let origin = |&op: &Op| origin_of(graph, op);
+    edits.sort_by_key(origin);
+    for rivals in edits.chunk_by_mut(|one, next| origin(one) == origin(next)) {
+        rivals.sort_by_cached_key(|&op| graph.id(op));
+    }
+    let all = permissions.filter(|&op| view.is_excluded(op)).chain(edits);
     all.filter(|&op| by.is_none_or(|by| by == graph.author(op))).collect()
 }
 

@@ -24,7 +24,7 @@ pub(crate) mod intention;
 pub(crate) mod invitations;
 pub(crate) mod names;
 pub(crate) mod next_step;
-mod order;
+pub(crate) mod order;
 pub(crate) mod other_keys;
 mod outcome;
 pub(crate) mod outline;

@@ -20,7 +20,7 @@ const STRIDE: u32 = 256;
 pub(super) type Place = (usize, u32);
 
 /// The ledger's entries, ancestors first.
-pub(super) fn entries(view: &View, times: &ClaimedTimes) -> Vec<Entry> {
+pub(crate) fn entries(view: &View, times: &ClaimedTimes) -> Vec<Entry> {
     let (ledger, graph) = (view.ledger(), view.graph());
     let links = |entry| ledger.get(entry).links().filter_map(|&id| ledger.find(id));
     let latest_first = |mut entries: Vec<Entry>| {
