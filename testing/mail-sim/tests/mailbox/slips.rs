@@ -196,3 +196,30 @@ fn so_is_excluded_work_for_which_the_hub_has_no_room() -> Result<()> {
     assert!(!office.awaits_reported_work("ben"));
     Ok(())
 }
+
+/// Ben's backup lacks what his last pack builds on, so he cannot take that pack back.
+#[test]
+#[should_panic(expected = "Dee is said to have collected")] // Known bug.
+fn a_restored_posters_slip_still_names_a_pack_of_his_that_he_cannot_apply() {
+    let play = || -> Result<Office> {
+        let mut office = Office::of_editors(&["ben", "dee"])?;
+        let ben = &office.people["ben"];
+        let (home, record) = (ben.laptop.home(), ben.mailbox.encode(&ben.laptop.replica));
+        office.write("ann", "Early. ")?;
+        office.visits(&["ann", "ben", "dee"])?;
+        office.days_pass(20);
+        office.write("ben", "Missed. ")?;
+        office.visits(&["ben", "ann"])?;
+        office.restore("ben", home, &record)?;
+        office.days_pass(20);
+        office.write("ben", "Late. ")?;
+        office.visits(&["ben"])?;
+        office.hand_over("ben", "dee")?;
+        office.days_pass(31);
+        office.visits(&["dee"])?;
+        Ok(office)
+    };
+    let office = play().unwrap();
+    assert!(office.text("ann").contains("Missed. ") && !office.text("dee").contains("Missed. "));
+    assert!(!office.says_all_is_collected("dee"), "Dee is said to have collected");
+}
