@@ -1,6 +1,6 @@
 //! The three kinds of 32-byte value.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
@@ -11,11 +11,35 @@ use crate::{Malformed, codec::Reader};
 #[error("expected 64 hexadecimal digits")]
 pub struct NotHex;
 
+/// The order of the bytes. Their own comparison calls the C library, at each step through a map of people.
+#[inline]
+fn compare(one: &[u8; 32], other: &[u8; 32]) -> Ordering {
+    let halves = |bytes: &[u8; 32]| {
+        let halves = bytes.as_chunks().0;
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    };
+    halves(one).cmp(&halves(other))
+}
+
 macro_rules! thirty_two_bytes {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; 32]);
+
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                compare(&self.0, &other.0)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl $name {
             /// Reads the 32 bytes.
@@ -90,5 +114,19 @@ impl Digest {
         let mut ids: Vec<[u8; 32]> = ids.into_iter().map(|id| id.0).collect();
         ids.sort_unstable();
         Self(blake3::keyed_hash(b"tideline 1: a set of operations.", ids.as_flattened()).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_sort_as_their_bytes_do() {
+        let with = |at: usize, byte| std::array::from_fn(|it| if it == at { byte } else { 7 });
+        let all = Vec::from_iter((0..32).flat_map(|at| [0, 7, 0x80].map(|byte| with(at, byte))));
+        for one in &all {
+            assert!(all.iter().all(|other| Key(*one).cmp(&Key(*other)) == one.cmp(other)));
+        }
     }
 }
