@@ -86,7 +86,9 @@ impl Signer {
     fn agree_with(&self, other: Key) -> Option<[u8; 32]> {
         let own = ed25519_dalek::SigningKey::try_from(self.secret.as_ref()).ok()?;
         let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
-        (!other.is_weak()).then(|| other.to_montgomery().mul_clamped(own.to_scalar_bytes()).0)
+        // The same product takes about half as long in Edwards form.
+        let product = || other.to_edwards().mul_clamped(own.to_scalar_bytes());
+        (!other.is_weak()).then(|| product().to_montgomery().0)
     }
 
     /// Bytes that nobody without the secret key can predict, and that differ for each `id`. With entropy

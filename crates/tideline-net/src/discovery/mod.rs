@@ -195,6 +195,11 @@ impl Search {
                 }
                 Some(packet) = sockets.arrivals.recv() => self.hear(round, packet).await,
                 () = sleep_until(round.sealing_due.unwrap_or(next_call)), if round.sealing_due.is_some() => {
+                    // A lid has been closed meanwhile, so the laptop is busy again, and probably elsewhere.
+                    if round.sealing_due.is_some_and(|it| it.elapsed() > limits::WRAPS_DELAY) {
+                        round.sealing_due = Some(Instant::now() + limits::WRAPS_DELAY);
+                        continue;
+                    }
                     round.seal_the_rest().await;
                     (next_call, pause) = (Instant::now(), limits::CALL_PAUSE_SHORTEST);
                 }

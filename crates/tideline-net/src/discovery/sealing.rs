@@ -17,7 +17,8 @@ pub(super) fn tag(secret: &Secret) -> Tag {
 
 /// What the holder of `scalar` shares with the holder of `key`, if that is a valid key.
 pub(super) fn agree(scalar: [u8; 32], key: &Key) -> Option<MontgomeryPoint> {
-    Some(VerifyingKey::from_bytes(key).ok()?.to_montgomery().mul_clamped(scalar))
+    // The same product takes about half as long in Edwards form.
+    Some(VerifyingKey::from_bytes(key).ok()?.to_edwards().mul_clamped(scalar).to_montgomery())
 }
 
 /// Two clocks may differ by an hour. An older packet is a replay, made to see who reacts to it.
@@ -41,4 +42,19 @@ pub(super) fn open(secret: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
 fn cipher(secret: &[u8]) -> Option<LessSafeKey> {
     let key = blake3::derive_key("tideline 5: a sealed part of discovery", secret);
     UnboundKey::new(&CHACHA20_POLY1305, &key).ok().map(LessSafeKey::new)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_agreement_is_that_of_x25519_for_any_point() {
+        // Most points have a part of small order, which no honest key has.
+        let keys = (0..=u8::MAX).map(|byte| [byte; 32]);
+        for (key, point) in keys.filter_map(|it| Some((it, VerifyingKey::from_bytes(&it).ok()?))) {
+            let scalar = *blake3::hash(&key).as_bytes();
+            assert_eq!(agree(scalar, &key), Some(point.to_montgomery().mul_clamped(scalar)));
+        }
+    }
 }
