@@ -63,6 +63,7 @@ impl Bits {
 }
 
 /// A word with its lowest `count` bits set.
+#[inline]
 pub(crate) fn low_bits(count: u32) -> u64 {
     !u64::MAX.unbounded_shl(count)
 }
@@ -76,6 +77,7 @@ pub(crate) fn masks(range: Range<u32>) -> impl Iterator<Item = (u32, u64)> {
 }
 
 /// The stretches of set bits in `word`, as indexes counted from `base`.
+#[inline]
 pub(crate) fn stretches(mut word: u64, base: u32) -> impl Iterator<Item = Range<u32>> {
     std::iter::from_fn(move || {
         let start = (word != 0).then(|| word.trailing_zeros())?;
@@ -135,6 +137,7 @@ impl Groups {
     }
 
     /// The last group that starts at or before `index`.
+    #[inline]
     pub fn of(&self, index: u32) -> usize {
         self.starting_before(index + 1) as usize - 1
     }
@@ -149,6 +152,7 @@ impl Groups {
         self.count as usize
     }
 
+    #[inline]
     fn starting_before(&self, index: u32) -> u32 {
         self.words.get(index as usize / 64).map_or(self.count, |&Word { starts, before }| {
             before + (starts & low_bits(index % 64)).count_ones()

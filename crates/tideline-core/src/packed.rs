@@ -32,6 +32,7 @@ impl Page {
         }
     }
 
+    #[inline]
     fn get(&self, index: usize) -> u32 {
         match self {
             Self::Narrow(page) => page[index].into(),
@@ -73,6 +74,12 @@ impl Packed {
             Some(page) => page.get(index % PAGE),
             None => self.tail[index - self.full.len() * PAGE],
         }
+    }
+
+    /// Brings some numbers into the processor's cache. So short a loop has many waits on memory overlap.
+    pub fn fetch(&self, indexes: impl Iterator<Item = usize>) {
+        let fetch = |index: usize| Some(self.full.get(index / PAGE)?.get(index % PAGE));
+        std::hint::black_box(indexes.filter_map(fetch).fold(0, |bits, number| bits | number));
     }
 
     /// Sets the numbers at these indexes, which must exist.
@@ -139,7 +146,7 @@ impl Packed {
         if let Some(Page::Narrow(page)) = self.full.get(indexes.start / PAGE)
             && let Some(bytes) = page[indexes.start % PAGE..].first_chunk::<32>()
             && indexes.len() <= bytes.len()
-            && bytes.iter().fold(0, |bits, byte| bits | byte).is_ascii()
+            && is_ascii(bytes)
         {
             reads::record();
             let end = out.len() + indexes.len();
@@ -170,6 +177,14 @@ impl Packed {
         reads::record();
         Some(&page[indexes.start % PAGE..][..indexes.len()]).filter(|bytes| bytes.is_ascii())
     }
+}
+
+/// The standard library's test goes a word at a time, with a branch for each.
+#[inline]
+fn is_ascii(bytes: &[u8; 32]) -> bool {
+    let words = bytes.as_chunks().0;
+    let word = |nth: usize| u64::from_ne_bytes(words[nth]);
+    (word(0) | word(1) | word(2) | word(3)) & u64::from_ne_bytes([0x80; 8]) == 0
 }
 
 /// Cuts a range of indexes at the ends of pages.

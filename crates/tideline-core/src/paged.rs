@@ -51,19 +51,6 @@ impl<T: Clone, const BYTES: usize> Paged<T, BYTES> {
         self.get(self.len().checked_sub(1)?)
     }
 
-    /// As [`slice::partition_point`].
-    pub fn partition_point(&self, is_before: impl Fn(&T) -> bool) -> usize {
-        // What is sought is usually recent.
-        let number = match self.full.last() {
-            Some(last) if !is_before(&last[Self::PAGE - 1]) => {
-                self.full.partition_point(|page| is_before(&page[Self::PAGE - 1]))
-            }
-            _ => self.full.len(),
-        };
-        let page = self.full.get(number).map_or(&self.tail[..], |page| page);
-        number * Self::PAGE + page.partition_point(is_before)
-    }
-
     pub fn last_mut(&mut self) -> Option<&mut T> {
         let last = self.len().checked_sub(1)?;
         Some(&mut self[last])

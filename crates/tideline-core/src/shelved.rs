@@ -19,6 +19,8 @@ use crate::{
 
 /// The entries that are encoded, and read, together.
 pub(crate) const PAGE: usize = 32;
+/// So many consecutive pages make a *bay*.
+const BAY: usize = 32;
 /// How many pages are read at once when all are wanted.
 const PAGES_A_STRIDE: usize = 256;
 
@@ -131,35 +133,69 @@ impl<'a> Shelves<'a> {
     }
 
     pub fn next<T>(&mut self) -> Result<Shelf<T>, Refusal> {
-        let mut bounds = vec![self.offset];
+        let (mut lengths, mut bay_starts) = (Vec::new(), Vec::new());
         while let length @ 1.. = self.directory.number()? {
+            bay_starts.extend(lengths.len().is_multiple_of(BAY).then_some(self.offset));
             self.offset += u64::from(length);
-            bounds.push(self.offset);
+            lengths.push(length);
         }
-        let pages = Arc::from_iter((1..bounds.len()).map(|_| OnceLock::new()));
-        Ok(Shelf { place: Some((Arc::clone(self.source), bounds.into())), pages })
+        let (pages, source) = (lengths.len(), Arc::clone(self.source));
+        let place = Place { source, lengths: lengths.into(), bay_starts: bay_starts.into() };
+        let mut shelf = Shelf { place: Some(place.into()), pages, bays: Arc::new([]) };
+        shelf.drop_pages();
+        Ok(shelf)
     }
 }
 
-/// A snapshot, and where in it each page of a list begins and the last ends.
-type Place = (Arc<dyn SnapshotSource>, Arc<[u64]>);
+/// Where the pages of a list are.
+#[derive(Debug)]
+struct Place {
+    source: Arc<dyn SnapshotSource>,
+    /// That of each page.
+    lengths: Box<[u32]>,
+    /// Where the first page of each bay begins.
+    bay_starts: Box<[u64]>,
+}
+
+impl Place {
+    /// The bytes of some pages, which must exist.
+    fn read(&self, pages: Range<usize>) -> Vec<u8> {
+        let sum =
+            |pages: Range<usize>| self.lengths[pages].iter().map(|&it| u64::from(it)).sum::<u64>();
+        let bay = pages.start / BAY;
+        let start = self.bay_starts[bay] + sum(bay * BAY..pages.start);
+        self.source.read_again(start..start + sum(pages))
+    }
+}
+
+/// A page, once it has been read.
+type Slot<T> = OnceLock<Box<[T]>>;
 
 /// The whole pages of one list. Clones share whatever any of them has read.
 #[derive(Clone, Debug)]
 pub(crate) struct Shelf<T> {
-    place: Option<Place>,
-    pages: Arc<[OnceLock<Box<[T]>>]>,
+    place: Option<Arc<Place>>,
+    pages: usize,
+    /// The slots of a bay take memory only once one of them is needed.
+    bays: Arc<[OnceLock<Box<[Slot<T>; BAY]>>]>,
 }
 
 impl<T> Default for Shelf<T> {
     fn default() -> Self {
-        Self { place: None, pages: Arc::new([]) }
+        Self { place: None, pages: 0, bays: Arc::new([]) }
+    }
+}
+
+impl<T> Shelf<T> {
+    /// Lets go of the pages that it has read. Clones keep theirs.
+    pub fn drop_pages(&mut self) {
+        self.bays = (0..self.pages.div_ceil(BAY)).map(|_| OnceLock::new()).collect();
     }
 }
 
 impl<T: Shelvable> Shelf<T> {
     pub fn len(&self) -> usize {
-        self.pages.len() * PAGE
+        self.pages * PAGE
     }
 
     #[inline]
@@ -169,65 +205,56 @@ impl<T: Shelvable> Shelf<T> {
 
     #[inline]
     pub fn page(&self, number: usize) -> Option<&[T]> {
-        let page = self.pages.get(number)?;
-        reads::record();
-        Some(page.get().map_or_else(|| self.load(number), |it| &**it))
+        (number < self.pages).then(|| {
+            reads::record();
+            self.loaded_page(number).unwrap_or_else(|| self.load(number))
+        })
     }
 
     /// A page, if it is in memory.
+    #[inline]
     pub fn loaded_page(&self, number: usize) -> Option<&[T]> {
-        Some(self.pages.get(number)?.get()?)
+        Some(self.bays.get(number / BAY)?.get()?[number % BAY].get()?)
     }
 
     #[cold]
     fn load(&self, number: usize) -> &[T] {
-        let is_loaded = |page: &&OnceLock<_>| page.get().is_some();
-        let before = self.pages[..number].iter().rev().take(2 * PAGES_AHEAD).take_while(is_loaded);
-        let after = self.pages[number + 1..].iter().take(before.count() / 2);
+        let is_loaded = |&number: &usize| self.loaded_page(number).is_some();
+        let before = (0..number).rev().take(2 * PAGES_AHEAD).take_while(is_loaded);
+        let after = (number + 1..self.pages).take(before.count() / 2);
         let mut pages =
             self.decode(number..number + 1 + after.take_while(|it| !is_loaded(it)).count());
         let first = pages.next().unwrap_or_default();
-        let own = self.pages[number].get_or_init(|| first);
-        self.pages[number + 1..].iter().zip(pages).for_each(|(slot, page)| _ = slot.set(page));
+        let own = self.slot(number).get_or_init(|| first);
+        pages.zip(number + 1..).for_each(|(page, number)| _ = self.slot(number).set(page));
         own
     }
 
-    /// Lets go of the pages that it has read. Clones keep theirs.
-    pub fn drop_pages(&mut self) {
-        self.pages = self.pages.iter().map(|_| OnceLock::new()).collect();
+    fn slot(&self, number: usize) -> &Slot<T> {
+        let empty = || Box::new([const { OnceLock::new() }; BAY]);
+        &self.bays[number / BAY].get_or_init(empty)[number % BAY]
     }
 
     /// Reads those of some pages that it has, and does not keep them.
     pub fn decode(&self, numbers: Range<usize>) -> impl Iterator<Item = Box<[T]>> {
-        let numbers = numbers.start..numbers.end.min(self.pages.len());
-        let (bytes, bounds) = (self.read(numbers.clone()), self.place.as_ref().map(|it| &it.1));
-        bounds.into_iter().flat_map(move |it| it[numbers.start..=numbers.end].windows(2)).scan(
-            0,
-            move |start, ends| {
-                let page = &bytes[*start..][..(ends[1] - ends[0]) as usize];
-                *start += page.len();
-                Some(decode_page(page))
-            },
-        )
+        let numbers = numbers.start..numbers.end.min(self.pages);
+        let place = self.place.as_ref().filter(|_| !numbers.is_empty());
+        let bytes = place.map(|it| it.read(numbers.clone())).unwrap_or_default();
+        let lengths = place.map_or(&[][..], |it| &it.lengths[numbers]);
+        lengths.iter().scan(0, move |start, &length| {
+            let page = &bytes[*start..][..length as usize];
+            *start += page.len();
+            Some(decode_page(page))
+        })
     }
 
     /// Copies its pages into the next snapshot, and keeps none in memory.
     pub fn write(&self, writer: &mut Writer) {
-        self.strides().for_each(|bytes| writer.write(&bytes));
-        for ends in self.place.iter().flat_map(|(_, bounds)| bounds.windows(2)) {
-            writer.directory.put_number((ends[1] - ends[0]) as u32);
+        let Some(place) = &self.place else { return };
+        for first in (0..self.pages).step_by(PAGES_A_STRIDE) {
+            writer.write(&place.read(first..self.pages.min(first + PAGES_A_STRIDE)));
         }
-    }
-
-    fn strides(&self) -> impl Iterator<Item = Vec<u8>> {
-        let firsts = (0..self.pages.len()).step_by(PAGES_A_STRIDE);
-        firsts.map(|first| self.read(first..self.pages.len().min(first + PAGES_A_STRIDE)))
-    }
-
-    fn read(&self, pages: Range<usize>) -> Vec<u8> {
-        let read =
-            |(source, bounds): &Place| source.read_again(bounds[pages.start]..bounds[pages.end]);
-        self.place.as_ref().map(read).unwrap_or_default()
+        place.lengths.iter().for_each(|&length| writer.directory.put_number(length));
     }
 }
 
@@ -302,12 +329,12 @@ impl Shelved<OpId> {
     #[inline]
     pub fn unread(&self, index: usize) -> Option<impl FnOnce() -> OpId> {
         const BYTES: u64 = size_of::<OpId>() as u64;
-        self.shelf.pages.get(index / PAGE).filter(|page| page.get().is_none())?;
-        let (source, bounds) = self.shelf.place.as_ref()?;
+        let is_unread = index < self.shelf.len() && self.shelf.loaded_page(index / PAGE).is_none();
+        let place = self.shelf.place.as_ref().filter(|_| is_unread)?;
         Some(move || {
             reads::record();
-            let start = bounds[0] + index as u64 * BYTES;
-            let bytes = source.read_again(start..start + BYTES);
+            let start = place.bay_starts[0] + index as u64 * BYTES;
+            let bytes = place.source.read_again(start..start + BYTES);
             OpId(std::array::from_fn(|nth| bytes[nth]))
         })
     }
@@ -350,7 +377,8 @@ mod tests {
         assert_eq!(read_alone(3 * PAGE + 5), Some(id(3 * PAGE + 5)));
         assert_eq!(list[PAGE], id(PAGE));
         assert_eq!([PAGE + 1, list.len() - 1].map(read_alone), [None; 2]);
-        assert_eq!(list.shelf.pages.iter().filter(|it| it.get().is_some()).count(), 1);
+        assert_eq!((0..list.shelf.pages).filter_map(|it| list.shelf.loaded_page(it)).count(), 1);
+        assert_eq!(list.shelf.bays.iter().filter(|it| it.get().is_some()).count(), 1);
         assert!((0..list.len()).all(|index| list[index] == id(index)));
         let clone = list.clone();
         list.drop_pages();

@@ -8,7 +8,7 @@ use std::{
 use super::{
     Dossier, View, catalogue::Subject, directory::number_namesakes, merge::collision::Trail,
 };
-use crate::{Char, Edit, Key, Op, OpId, Setting, appearance, bits::stretches, graph::Effect};
+use crate::{Char, Edit, Key, Op, OpId, Setting, appearance, graph::Effect};
 
 /// A document that is shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -159,9 +159,7 @@ impl<'a> View<'a> {
     /// The shown characters after `from` in its document, in reading order.
     /// [`Graph::origin`](crate::graph::Graph::origin) gives each one's operation, and so its author.
     pub fn shown_chars(&self, from: Char) -> impl Iterator<Item = Range<Char>> {
-        let shown = self.shown();
-        self.all_chars(from)
-            .flat_map(|chars| stretches(shown.window(chars.start, chars.len() as u32), chars.start))
+        self.dossier.text.shown_following(from, self.version.as_ref().map(|_| self.shown()))
     }
 
     /// As [`View::shown_chars`], with those that are deleted, excluded, or from a later version.

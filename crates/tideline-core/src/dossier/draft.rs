@@ -113,6 +113,9 @@ impl<'a> Draft<'a> {
         graph.check_links(&links)?;
         graph.check_edit(edit)?;
         graph.check_ownership(links.author, edit)?;
+        if let Some(op) = graph.repeated(&links, edit) {
+            return Ok(op);
+        }
         let id = graph.edit_id(&links, edit, &mut self.id_cache, &mut self.scratch);
         let existing = graph.existing(&links, id, &mut self.id_cache);
         Ok(existing.unwrap_or_else(|| graph.push_edit(id, &links, edit)))

@@ -29,7 +29,7 @@ use crate::{
 
 /// To be raised whenever the bytes of anything [`Storable`] change, or what goes into them. Old
 /// snapshots are then ignored.
-const VERSION: u8 = 40;
+const VERSION: u8 = 41;
 
 const TRAILER_BYTES: u64 = 4 * 8 + 4 + 32 + 1;
 const ANOTHER_LOG: &str = "this snapshot is of another log";

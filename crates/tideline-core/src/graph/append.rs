@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, num::NonZeroU32, sync::Arc};
 
 use super::{
-    After, AfterId, Body, BranchId, Edition, Graph, IdCache, Links, Name, Run, Single, StoredAfter,
-    checkpoints::Checkpoints,
+    After, AfterId, Body, BranchId, Edition, Effect, Graph, IdCache, Links, Name, Run, Single,
+    StoredAfter, checkpoints::Checkpoints,
 };
 use crate::{Anchor, Char, Edit, Key, Log, Op, OpId, Permission, Refusal};
 
@@ -50,7 +50,7 @@ impl Graph {
             let branch = Arc::make_mut(&mut self.branches[id.index()]);
             branch.seqs.end = end;
             self.whole.lower(id, end);
-            branch.runs.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
+            branch.shifts.truncate(branch.run_of_seq.truncate(end - branch.seqs.start));
             branch.claims.truncate(end);
             branch.last_after.truncate(end);
         }
@@ -93,6 +93,31 @@ impl Graph {
     fn recompute_tip_id(&mut self, branch: BranchId) {
         let id = self.recompute_id(self.branch(branch).tip(), &mut IdCache::default());
         Arc::make_mut(&mut self.branches[branch.index()]).tip_id = id;
+    }
+
+    /// The operation that follows `links.prev` on its branch, if it has just these links and does just this. Its id
+    /// is then the same too, so work that comes a second time is recognised without hashing.
+    pub(crate) fn repeated(&self, links: &Links, edit: &Edit) -> Option<Op> {
+        let (branch, prev_seq) = self.position(links.prev?);
+        let (branch, seq) = (self.branch(branch), prev_seq + 1);
+        let piece = self.piece((seq < branch.seqs.end).then(|| branch.op_at(seq))?);
+        let (held, mut after) = (piece.salted_after(), links.after.ops.to_vec());
+        after.sort_unstable();
+        // No comparison takes longer than the shorter of the two.
+        let does_the_same = match (piece.effect(), edit) {
+            (
+                Effect::Typed { anchor: held, chars } | Effect::Pasted { anchor: held, chars },
+                Edit::Insert { anchor, text },
+            ) => held == *anchor && self.chars(chars).eq(text.chars()),
+            (Effect::Erased { chars, .. }, Edit::Delete { ranges }) => ranges[..] == [chars],
+            (Effect::Edit(held), _) => held == edit,
+            _ => false,
+        };
+        let is_same = does_the_same
+            && held.ops == after
+            && (after.is_empty() || held.salt == links.after.salt)
+            && piece.claims() == links.claims;
+        is_same.then_some(piece.first())
     }
 
     /// The edit with this id and these links, if it is here already.
@@ -251,7 +276,7 @@ impl Graph {
     fn start_run(&mut self, branch: BranchId, after: Option<AfterId>, body: Body) {
         let (first, seq) = (self.end(), self.branch(branch).seqs.end);
         let along = Arc::make_mut(&mut self.branches[branch.index()]);
-        along.runs.push((seq, first));
+        along.shifts.push(first.0 - seq);
         along.run_of_seq.start(seq - along.seqs.start);
         self.run_of_op.start(first.0);
         self.runs.push(Run { first, branch, seq, after, body });

@@ -18,7 +18,7 @@ impl BranchId {
 }
 
 /// Their pages are small, since a branch that grows copies its last while the graph has a clone.
-pub(super) type Runs = Paged<(u32, Op), 1024>;
+pub(super) type Shifts = Paged<u32, 1024>;
 
 /// A path in one log. Of two operations with the same `prev`, the later to arrive starts a branch.
 ///
@@ -45,8 +45,8 @@ pub struct Branch {
     pub(super) last_after: Inherited<AfterId>,
     /// Whether its operations are in the [locator](super::locator)'s index.
     pub(super) is_indexed: bool,
-    /// The seq and handle at the start of each of its runs.
-    pub(super) runs: Runs,
+    /// For each of its runs, how far the handles are ahead of the seqs.
+    pub(super) shifts: Shifts,
     /// Which run each seq is in, counting from its first. Every link in a pack asks this, and a
     /// binary search would wait on memory at each step.
     pub(super) run_of_seq: Groups,
@@ -63,23 +63,30 @@ impl Branch {
 
     /// The operation at one of [`Branch::seqs`].
     pub fn op_at(&self, seq: u32) -> Op {
-        let (start, first) = self.runs[self.run_at(seq)];
-        Op(first.0 + (seq - start))
+        Op(seq + self.shifts[self.run_at(seq)])
     }
 
     /// Its last operation.
     pub fn tip(&self) -> Op {
-        let (start, first) = self.runs[self.runs.len() - 1];
-        Op(first.0 + (self.seqs.end - 1 - start))
+        Op(self.seqs.end - 1 + self.shifts[self.shifts.len() - 1])
     }
 
     /// The end of the seqs of those of its operations that arrived before `op`.
     pub fn end_before(&self, op: Op) -> u32 {
-        let next = self.runs.partition_point(|&(_, first)| first < op);
-        let Some((start, first)) = next.checked_sub(1).map(|it| self.runs[it]) else {
-            return self.seqs.start;
-        };
-        (start + (op.0 - first.0)).min(self.runs.get(next).map_or(self.seqs.end, |run| run.0))
+        // What is sought is usually recent, so the steps back from the tip begin small.
+        let (Range { start: mut low, end: mut high }, mut step) = (self.seqs.clone(), 1);
+        while low < high {
+            let seq = high.saturating_sub(step).max(low.midpoint(high - 1));
+            let shift = self.shifts[self.run_at(seq)];
+            if seq + shift < op.0 {
+                // Shifts never fall along a branch.
+                (low, high) = (seq + 1, high.min(op.0 - shift));
+            } else {
+                (low, high) = (low.max(op.0.saturating_sub(shift)), seq);
+            }
+            step = step.saturating_mul(4);
+        }
+        high
     }
 
     /// The first seq, on it or on the way to it, that names a grant.
@@ -190,7 +197,7 @@ impl Graph {
             claims: Inherited::default(),
             last_after: Inherited::default(),
             is_indexed: false,
-            runs: Runs::default(),
+            shifts: Shifts::default(),
             run_of_seq: Groups::default(),
             jump: id,
             depth: 0,

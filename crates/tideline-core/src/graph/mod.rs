@@ -229,6 +229,8 @@ impl Graph {
         const IN_HAND: usize = 1024;
         let (mut utf8, mut in_hand) = (Vec::new(), Vec::new());
         let mut append = |in_hand: &mut Vec<Range<Char>>| {
+            self.chars
+                .fetch(in_hand.iter().filter(|it| !it.is_empty()).map(|it| it.start as usize));
             for Range { start, end } in in_hand.drain(..) {
                 self.chars.append_utf8(start as usize..end as usize, &mut utf8);
             }

@@ -284,9 +284,14 @@ impl Graph {
     /// The operations at `seqs` of one branch, in order.
     pub fn pieces_on(&self, branch: BranchId, seqs: Range<u32>) -> impl Iterator<Item = Piece<'_>> {
         let branch = self.branch(branch);
+        let mut seqs = seqs.start..seqs.end.min(branch.seqs.end);
         let runs =
-            if seqs.is_empty() { 0..0 } else { branch.run_at(seqs.start)..branch.runs.len() };
-        runs.map_while(move |run| self.run_of(branch.runs[run].1).within(&seqs))
+            if seqs.is_empty() { 0..0 } else { branch.run_at(seqs.start)..branch.shifts.len() };
+        runs.map_while(move |run| {
+            let piece = self.run_of(Op(seqs.clone().next()? + branch.shifts[run])).within(&seqs)?;
+            seqs.start = piece.seqs().end;
+            Some(piece)
+        })
     }
 
     /// The operations in `want` but not in `have`, in order of arrival.

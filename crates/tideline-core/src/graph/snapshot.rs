@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
 
 use super::{
-    AfterId, Body, BranchId, Graph, Run, Single, StoredAfter, branch::Runs, proofs::Proofs,
+    AfterId, Body, BranchId, Graph, Run, Single, StoredAfter, branch::Shifts, proofs::Proofs,
 };
 use crate::{
     Anchor, Char, Edit, Key, Log, Malformed, Op, OpId, Permission, Proof, Refusal, Side,
@@ -178,7 +178,7 @@ impl Branchless {
             graph.op_of_entry = Vec::load(it)?;
             let ledger = Arc::make_mut(&mut graph.ledger);
             for _ in &graph.op_of_entry {
-                ledger.insert(Permission::decode(it)?)?;
+                ledger.insert_checked(Permission::decode(it)?)?;
             }
             Ok(())
         })?;
@@ -196,10 +196,10 @@ impl Branchless {
             let (id, seq) = graph.position(op);
             claims.entry(id).or_default().push((seq, Arc::clone(grants)));
         }
-        for Growth { author, log, prev, end, tip_id, last_afters, runs, run_of_seq } in growths {
+        for Growth { author, log, prev, end, tip_id, last_afters, shifts, run_of_seq } in growths {
             let id = graph.start_branch(author, log, prev);
             let branch = Arc::make_mut(&mut graph.branches[id.index()]);
-            (branch.seqs.end, branch.runs, branch.run_of_seq) = (end, runs, run_of_seq);
+            (branch.seqs.end, branch.shifts, branch.run_of_seq) = (end, shifts, run_of_seq);
             branch.tip_id = tip_id.unwrap_or_else(|| graph.checkpoints.at_or_before(branch.tip()));
             graph.whole.raise(id, end);
             last_afters.into_iter().for_each(|(seq, after)| branch.last_after.set_from(seq, after));
@@ -224,7 +224,7 @@ struct Growth {
     /// Unless its last operation is a checkpoint.
     tip_id: Option<OpId>,
     last_afters: Vec<(u32, AfterId)>,
-    runs: Runs,
+    shifts: Shifts,
     run_of_seq: Groups,
 }
 
@@ -236,27 +236,17 @@ impl Growth {
         branch.seqs.end.store(out);
         (!graph.checkpoints.groups.is_start(branch.tip().0)).then_some(branch.tip_id).store(out);
         out.put_list(branch.last_after.since(branch.seqs.start), Storable::store);
-        let [mut seqs, mut ops] = <[Rising; 2]>::default();
-        out.put_count(branch.runs.len());
-        for &(seq, first) in branch.runs.iter() {
-            seqs.store(seq, out);
-            ops.store(first.0, out);
-        }
+        branch.run_of_seq.store(out);
+        branch.shifts.iter().for_each(|shift| out.put(&shift.to_le_bytes()));
     }
 
     fn load(from: &mut Reader) -> Result<Self, Refusal> {
         let (author, log, prev) = Storable::load(from)?;
         let (end, tip_id, last_afters) = Storable::load(from)?;
-        let [mut seqs, mut ops] = <[Rising; 2]>::default();
-        let count = from.count(from.rest().len(), WHAT)?;
-        let mut runs = Vec::with_capacity(count);
-        for _ in 0..count {
-            runs.push((seqs.load(from)?, Op(ops.load(from)?)));
-        }
-        let start = runs.first().map_or(0, |it| it.0);
-        let run_of_seq = runs.iter().map(|&(seq, _)| seq - start).collect();
-        let runs = Runs::from(&runs[..]);
-        Ok(Self { author, log, prev, end, tip_id, last_afters, runs, run_of_seq })
+        let run_of_seq = Groups::load(from)?;
+        let shifts = from.take(run_of_seq.len() * size_of::<u32>())?.as_chunks().0;
+        let shifts = shifts.iter().map(|&bytes| u32::from_le_bytes(bytes)).collect();
+        Ok(Self { author, log, prev, end, tip_id, last_afters, shifts, run_of_seq })
     }
 }
 

@@ -53,7 +53,17 @@ impl Scout {
         records: &[u8],
     ) -> usize {
         let from = &mut Reader::new(records);
-        while self.moved.len() < RECORDS && self.links.len() < LINKS && self.record(from).is_ok() {}
+        while self.moved.len() < RECORDS && self.links.len() < LINKS {
+            let noted = self.links.len();
+            let Ok(lane) = self.record(from) else { break };
+            // A record that is here already is recognised without the ids of its links.
+            let is_held = |(branch, seq): (_, u32)| {
+                seq.saturating_add(self.gains[lane]) < graph.branch(branch).seqs.end
+            };
+            if lanes.likely_head(graph, lane).is_some_and(is_held) {
+                self.links.truncate(noted);
+            }
+        }
         self.moved.drain(..).for_each(|lane| self.gains[lane as usize] = 0);
         let place = |Link { lane, back, count, is_text }| {
             let (branch, seq) = lanes.likely_head(graph, lane as usize)?;
@@ -63,7 +73,8 @@ impl Scout {
         from.rest().len()
     }
 
-    fn record(&mut self, from: &mut Reader) -> Result<(), Malformed> {
+    /// Returns its lane.
+    fn record(&mut self, from: &mut Reader) -> Result<usize, Malformed> {
         let tag = from.byte()?;
         let kind = tag & !tag::HAS_AFTER;
         require(kind < tag::PERMISSION, "a rare kind of record")?;
@@ -76,7 +87,7 @@ impl Scout {
         let gained = self.gains.get_mut(lane as usize).ok_or(Malformed::Truncated)?;
         *gained = gained.saturating_add(count);
         self.moved.push(lane);
-        Ok(())
+        Ok(lane as usize)
     }
 
     /// Returns how many they are.

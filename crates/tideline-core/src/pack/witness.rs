@@ -59,7 +59,8 @@ impl ShortWitness {
         Ok(Self { name: ShortName::decode(from)?, proof: Proof::decode(from)? })
     }
 
-    /// Finds the operation of each witness and checks its signature, a batch at a time.
+    /// Finds the operation of each witness and checks its signature, a batch at a time, unless that very
+    /// signature is kept for it.
     pub(super) fn verify_all(
         witnesses: &[Self],
         graph: &Graph,
@@ -71,7 +72,11 @@ impl ShortWitness {
         let claim = |&(op, proof): &(Op, Proof)| {
             (graph.author(op), Proof::message(graph.id(op)), proof.signature)
         };
-        for batch in proofs.chunks(limits::SHORT_WITNESSES_A_BATCH) {
+        let is_kept = |&&(op, proof): &&(Op, Proof)| {
+            graph.proof(op).is_some_and(|kept| kept.signature == proof.signature)
+        };
+        let unchecked = Vec::from_iter(proofs.iter().filter(|it| !is_kept(it)).copied());
+        for batch in unchecked.chunks(limits::SHORT_WITNESSES_A_BATCH) {
             if is_interrupted() {
                 return Err(Refusal::Interrupted);
             } else if !verify_all(batch.iter().map(claim)) {

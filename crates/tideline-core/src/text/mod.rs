@@ -300,6 +300,15 @@ impl Text {
         self.order.following(from)
     }
 
+    /// Those of them that are shown, or else those that are among `others`.
+    pub fn shown_following(
+        &self,
+        from: Char,
+        others: Option<&Bits>,
+    ) -> impl Iterator<Item = Range<Char>> {
+        self.order.shown_following(from, others)
+    }
+
     /// Some characters in reading order, as stretches of adjacent ones. This visits no others.
     pub fn sort(&self, ranges: impl IntoIterator<Item = Range<Char>>) -> Vec<Range<Char>> {
         let mut stretches = Vec::new();

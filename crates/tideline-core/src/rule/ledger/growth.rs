@@ -17,6 +17,16 @@ impl Ledger {
             return Ok(known);
         }
         permission.check()?;
+        self.add(id, permission)
+    }
+
+    /// The same for one that has been in a ledger before, and is not in this one. To test each key in it
+    /// again would be most of the work.
+    pub(crate) fn insert_checked(&mut self, permission: Permission) -> Result<Entry, Refusal> {
+        self.add(permission.id(self.dossier), permission)
+    }
+
+    fn add(&mut self, id: OpId, permission: Permission) -> Result<Entry, Refusal> {
         if matches!(permission.action, Action::Create(_)) {
             require(id == self.dossier, "this create makes another dossier")?;
         } else if self.is_empty() {

@@ -18,7 +18,12 @@ use arrayvec::ArrayVec;
 use leaf_of::LeafOf;
 
 use super::depth::Depth;
-use crate::{Char, Side, bits::Bits, paged::Paged, shelved::Shelf};
+use crate::{
+    Char, Side,
+    bits::{Bits, low_bits, stretches},
+    paged::Paged,
+    shelved::Shelf,
+};
 
 /// The children of a branch node, and the spans of a leaf.
 const FANOUT: usize = 32;
@@ -38,6 +43,7 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    #[inline]
     fn chars(&self) -> Range<Char> {
         self.start..self.start + u32::from(self.length)
     }
@@ -277,11 +283,32 @@ impl Order {
 
     /// The characters after `from` to the end of its document, shown or not, at most 64 at a time.
     pub fn following(&self, from: Char) -> impl Iterator<Item = Range<Char>> {
+        self.following_counted(from).map(|(chars, _)| chars)
+    }
+
+    /// Those of them that are shown, or else those that are among `others`.
+    pub fn shown_following(
+        &self,
+        from: Char,
+        others: Option<&Bits>,
+    ) -> impl Iterator<Item = Range<Char>> {
+        self.following_counted(from).flat_map(move |(chars, shown)| {
+            // Most spans are wholly shown or hidden, and to look their bits up would wait on memory.
+            let bits = match shown.filter(|&it| it == 0 || it == chars.len() as u32) {
+                Some(shown) if others.is_none() => low_bits(shown),
+                _ => others.unwrap_or(&self.shown).window(chars.start, chars.len() as u32),
+            };
+            stretches(bits, chars.start)
+        })
+    }
+
+    /// As [`Order::following`], each with how many of it are shown if that is at hand.
+    fn following_counted(&self, from: Char) -> impl Iterator<Item = (Range<Char>, Option<u32>)> {
         let (leaf, slot) = self.locate(from);
-        let later = self.spans_from(leaf, slot + 1);
-        let in_document = later.take_while(|span| span.depth != Depth::ROOT).map(|it| it.chars());
+        let later = self.spans_from(leaf, slot + 1).take_while(|span| span.depth != Depth::ROOT);
         let rest = from + 1..self.spans(leaf)[slot].chars().end;
-        (!rest.is_empty()).then_some(rest).into_iter().chain(in_document)
+        let rest = (!rest.is_empty()).then_some((rest, None));
+        rest.into_iter().chain(later.map(|span| (span.chars(), Some(span.shown.into()))))
     }
 
     /// Brings the leaves of these characters into the processor's cache. Scattered edits spend most

@@ -23,14 +23,15 @@ pub(super) struct Sightings {
 }
 
 /// The records on one branch. They are numbered along `prev`, from the start of the log.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct OnBranch {
+    id: BranchId,
     /// The nearest branch with a record on the way to this one.
     earlier: Option<BranchId>,
     /// The number of its first record.
     first_number: u32,
-    /// Each of its records, with its seq.
-    records: Vec<(u32, Op)>,
+    /// The seq of each of its records.
+    records: Vec<u32>,
     /// One for each [`PAGE`] of those.
     pages: Vec<Page>,
 }
@@ -87,12 +88,12 @@ fn key(log: BranchId, number: u32) -> u64 {
 }
 
 store_fields!(Sightings { by_branch; shelf });
-store_fields!(OnBranch { earlier, first_number, records; pages });
+store_fields!(OnBranch { id, earlier, first_number, records; pages });
 
 impl OnBranch {
     /// How many records the edit at `seq` reaches, itself included.
     fn reached_from(&self, seq: u32) -> u32 {
-        self.first_number + self.records.partition_point(|&(it, _)| it <= seq) as u32
+        self.first_number + self.records.partition_point(|&it| it <= seq) as u32
     }
 
     /// One of its pages, from as much of it as has been built before.
@@ -106,7 +107,10 @@ impl OnBranch {
         };
         let rest = index * PAGE + done..self.records.len().min((index + 1) * PAGE);
         let records = (self.first_number + rest.start as u32..).zip(&self.records[rest]);
-        all.extend(records.flat_map(|(number, &(_, record))| sightings_in(graph, record, number)));
+        let branch = graph.branch(self.id);
+        all.extend(
+            records.flat_map(|(number, &seq)| sightings_in(graph, branch.op_at(seq), number)),
+        );
         // The stable sort takes one pass over what is in order already.
         all.sort();
         all.into()
@@ -183,14 +187,20 @@ impl Sightings {
                 let first_number = parent.reached_from(seq);
                 let earlier =
                     if first_number > parent.first_number { Some(id) } else { parent.earlier };
-                OnBranch { earlier, first_number, ..OnBranch::default() }
+                (earlier, first_number)
             });
-            self.by_branch.push(inherited.unwrap_or_default().into());
+            let (earlier, first_number) = inherited.unwrap_or_default();
+            let (id, records, pages) = (piece.branch(), Vec::new(), Vec::new());
+            self.by_branch.push(OnBranch { id, earlier, first_number, records, pages }.into());
         }
         if let Effect::Edit(Edit::Seen { .. }) = effect {
             let branch = Arc::make_mut(&mut self.by_branch[piece.branch().index()]);
             let place = branch.records.len();
-            branch.records.push((piece.seqs().start, piece.first()));
+            // A catch-up adds a few to every branch, which must not double them all.
+            if place == branch.records.capacity() {
+                branch.records.reserve_exact(place / 8 + 4);
+            }
+            branch.records.push(piece.seqs().start);
             branch.pages.resize_with(place / PAGE + 1, Page::default);
             let page = &mut branch.pages[place / PAGE];
             if let Some(built) = page.whole.take() {
