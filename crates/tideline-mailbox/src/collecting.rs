@@ -19,6 +19,7 @@ use crate::{
     mailbox::colleagues,
     own_work, removals,
     sealer::{Body, BodyKey, Received, Unsealed},
+    shared_cut::{Merger, SharedCut},
     shortage::Shortage,
     wire::Serial,
 };
@@ -415,20 +416,21 @@ impl<D: Disk> Collector<'_, D> {
             _ => Question::Open,
         };
         let all = contents.held_ends(graph);
-        let some = || ends.iter().filter_map(|name| graph.locate(name)).collect();
-        let held = all.map_or_else(some, <[_]>::to_vec);
+        let held: Vec<_> = match all {
+            Some(all) => ends.iter().zip(all.iter().copied()).collect(),
+            None => ends.iter().filter_map(|name| Some((name, graph.locate(name)?))).collect(),
+        };
         if poster == me && matches!(label, Label::Pack { .. }) {
             self.mailbox.left_ends.extend(ends);
-            self.mailbox.own_work.note_left(graph, me, held.iter().copied());
+            self.mailbox.own_work.note_left(graph, me, held.iter().map(|it| it.1));
         }
-        let held = graph.cut_of(held);
+        let held = graph.cut_of_named(held);
         let operations = match poster == me {
             true => held.clone(),
             false => self.mailbox.own_work.without_new(graph, me, held.clone()),
         };
         let mut addition = Addition {
-            branches: operations.branches().collect(),
-            operations,
+            operations: Merger::new(operations),
             has_copy: matches!(label, Label::Copy { .. }),
             question,
             told: told.map(|removals| Digest::of_set(removals.iter().copied()).0),
@@ -439,8 +441,8 @@ impl<D: Disk> Collector<'_, D> {
             long_work::excluded_among(self.replica, if is_all_needed { &[] } else { ends });
         let Mailbox { coverage, lost_work, long_work, outsiders_served_at, .. } =
             &mut *self.mailbox;
-        let own =
-            own_work::branches(graph, me).filter_map(|it| addition.operations.last(graph, it));
+        let own = own_work::branches(graph, me)
+            .filter_map(|it| addition.operations.operations().last(graph, it));
         let own = Vec::from_iter(own);
         if let Some(told) = addition.told
             && (is_member || poster == me)
@@ -451,7 +453,7 @@ impl<D: Disk> Collector<'_, D> {
         // The user's own parcels always count, or a repair would be posted for ever.
         if (is_member || poster == me) && coverage.is_standing(serial, grounds) {
             let reached = Vec::from_iter(grounds.reached.keys(audience));
-            let mut floor = None::<Cut>;
+            let (mut floor, mut last_before) = (None::<Cut>, SharedCut::default());
             for key in served
                 .keys(audience)
                 .filter(|&key| is_other(&key) || key != me && ledger.names(key))
@@ -469,15 +471,18 @@ impl<D: Disk> Collector<'_, D> {
                 let is_for_user = poster != me && recipient.doubts.contains(&me);
                 addition.question = if is_for_user { Question::Open } else { question };
                 let before = &recipient.reachable.operations;
-                floor.get_or_insert_with(|| before.clone()).intersect(before);
-                recipient.addressed.add(&addition);
+                if !before.is(&last_before) {
+                    floor.get_or_insert_with(|| Cut::clone(before)).intersect(before);
+                    last_before = before.if_shared().unwrap_or(last_before);
+                }
+                recipient.addressed.add(&mut addition);
                 recipient.has_had_copy |= addition.has_copy;
                 if reached.binary_search(&key).is_ok() {
                     let is_new = |&op: &_| !recipient.reachable.operations.contains(graph, op);
                     if poster != me && own.iter().any(is_new) {
                         recipient.stand_in = Some(poster);
                     }
-                    recipient.reachable.add(&addition);
+                    recipient.reachable.add(&mut addition);
                 }
                 if let Some(removals) = told.filter(|_| poster == me && roster.role(key).is_some())
                 {
@@ -494,10 +499,9 @@ impl<D: Disk> Collector<'_, D> {
             // A former member who posts must be told their standing, however long ago they left.
             outsiders_served_at.take_if(|_| !recipient.has_addressed_user);
             (recipient.has_addressed_user, addition.has_copy) = (true, true);
-            addition.branches = held.branches().collect();
-            (addition.operations, addition.question) = (held, question);
+            (addition.operations, addition.question) = (Merger::new(held), question);
             let Recipient { reported, reachable, addressed, .. } = recipient;
-            [reported, reachable, addressed].into_iter().for_each(|it| it.add(&addition));
+            [reported, reachable, addressed].into_iter().for_each(|it| it.add(&mut addition));
         }
     }
 

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use tideline_core::{
     Key, Malformed, OpId,
     codec::{Put, Reader},
-    graph::{BranchId, Cut, Graph, Name},
+    graph::{Branch, Cut, Graph, Name},
 };
 
 use crate::{
@@ -27,6 +27,7 @@ use crate::{
     gap::Assurance,
     label::{Grounds, Report, encode_keys},
     limits,
+    shared_cut::{Merger, SharedCut},
     wire::Serial,
 };
 
@@ -35,7 +36,7 @@ const WHAT: &str = "a mailbox's record";
 /// Some of a dossier, which someone has or has been left.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Holding {
-    pub operations: Cut,
+    pub operations: SharedCut,
     /// Whether that is a complete copy, or comes with a parcel which says so.
     pub has_copy: bool,
     /// The digest of the latest permission operations that came ahead of their content.
@@ -63,9 +64,7 @@ impl Question {
 
 /// What one parcel adds to a [`Holding`].
 pub(crate) struct Addition {
-    pub operations: Cut,
-    /// The branches that those are on. Most parcels have one author's work, and hundreds of recipients.
-    pub branches: Vec<BranchId>,
+    pub operations: Merger,
     pub has_copy: bool,
     pub told: Option<[u8; 32]>,
     /// The most that it leaves of their question.
@@ -73,8 +72,8 @@ pub(crate) struct Addition {
 }
 
 impl Holding {
-    pub fn add(&mut self, addition: &Addition) {
-        self.operations.merge_sparse(&addition.operations, &addition.branches);
+    pub fn add(&mut self, addition: &mut Addition) {
+        addition.operations.add_to(&mut self.operations);
         self.has_copy |= addition.has_copy;
         self.told = addition.told.unwrap_or(self.told);
         self.question = self.question.min(addition.question);
@@ -157,20 +156,27 @@ impl Coverage {
     /// Replaces all that was believed of a report's poster.
     pub fn note_report(&mut self, graph: &Graph, poster: Key, serial: Serial, report: &Report) {
         let recipient = self.recipients.entry(poster).or_default();
-        let mut operations = graph.cut_of(report.tips.iter().filter_map(|name| graph.locate(name)));
+        let mut unplaced = Vec::new();
+        let mut operations = graph.cut_of_named(report.tips.iter().filter_map(|name| {
+            let found = graph.locate(name);
+            unplaced.extend(found.is_none().then_some(name));
+            Some((name, found?))
+        }));
         // A tip that is not here may be on a fork, so of its log only their earlier word is known.
-        let unplaced = Vec::from_iter(report.tips.iter().filter(|it| graph.locate(it).is_none()));
         let earlier = &recipient.reported.operations;
-        for last in earlier.branches().filter_map(|branch| earlier.last(graph, branch)) {
+        for branch in earlier.branches() {
+            let Branch { author, log, .. } = graph.branch(branch);
             let goes_beyond = |tip: &&Name| {
-                let name = graph.name(last);
-                (tip.author, tip.log) == (name.author, name.log) && tip.seq > name.seq
+                author.0.starts_with(&tip.author)
+                    && tip.log == *log
+                    && tip.seq >= earlier.end(branch)
             };
             if unplaced.iter().any(goes_beyond) {
-                operations.insert(graph, last);
+                earlier.last(graph, branch).inspect(|&last| operations.insert(graph, last));
             }
         }
         let question = if report.has_gap { Question::Open } else { Question::Settled };
+        let operations = operations.into();
         *recipient = Recipient {
             reported: Holding { operations, has_copy: report.is_complete, told: [0; 32], question },
             reported_at: serial,
@@ -320,7 +326,11 @@ impl Coverage {
         let mut floors = CutReader::default();
         let relied = |from: &mut Reader| {
             let (key, serial) = (Key::decode(from)?, from.number()?);
-            let floor = if has_differences { floors.next(graph, from)?.0 } else { Cut::default() };
+            let floor = if has_differences {
+                Cut::clone(&floors.next(graph, from)?.0)
+            } else {
+                Cut::default()
+            };
             Ok::<_, Malformed>((key, Reliance { serial, floor }))
         };
         Ok(Self {
@@ -356,15 +366,15 @@ impl Coverage {
 /// Reads a cut of an older record, which names each distinct one in full, and after that by its number.
 fn decode_numbered_cut(
     graph: &Graph,
-    cuts: &mut Vec<(Cut, Vec<Name>)>,
+    cuts: &mut Vec<(SharedCut, Vec<Name>)>,
     from: &mut Reader,
-) -> Result<(Cut, Vec<Name>), Malformed> {
+) -> Result<(SharedCut, Vec<Name>), Malformed> {
     let index = from.count(cuts.len(), WHAT)?;
     if index == cuts.len() {
         let mut names = from.list(usize::MAX, WHAT, Name::decode)?;
         let cut = graph.cut_of(names.iter().filter_map(|it| graph.locate(it)));
         names.retain(|it| graph.locate(it).is_none());
-        cuts.push((cut, names));
+        cuts.push((cut.into(), names));
     }
     Ok(cuts[index].clone())
 }

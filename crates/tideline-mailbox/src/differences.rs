@@ -10,6 +10,8 @@ use tideline_core::{
     graph::{BranchId, Cut, Graph, Name},
 };
 
+use crate::shared_cut::SharedCut;
+
 /// Writes the series.
 #[derive(Default)]
 pub(crate) struct CutWriter<'a> {
@@ -23,6 +25,9 @@ impl<'a> CutWriter<'a> {
     pub fn put(&mut self, graph: &Graph, cut: &'a Cut, out: &mut Vec<u8>) {
         let nothing = Cut::default();
         let last = self.last.replace(cut).unwrap_or(&nothing);
+        if std::ptr::eq(cut, last) {
+            return out.put_count(0);
+        }
         let changed = Vec::from_iter(cut.branches_beyond(last).chain(last.branches_beyond(cut)));
         out.put_list(&changed, |&branch, out| {
             let next = self.numbers.len();
@@ -39,7 +44,7 @@ impl<'a> CutWriter<'a> {
 pub(crate) struct CutReader {
     placed: BTreeMap<u32, Op>,
     unplaced: BTreeMap<u32, Name>,
-    last: Cut,
+    last: SharedCut,
 }
 
 impl CutReader {
@@ -48,7 +53,7 @@ impl CutReader {
         &mut self,
         graph: &Graph,
         from: &mut Reader,
-    ) -> Result<(Cut, Vec<Name>), Malformed> {
+    ) -> Result<(SharedCut, Vec<Name>), Malformed> {
         let change =
             |from: &mut Reader| Ok::<_, Malformed>((from.number()?, from.option(Name::decode)?));
         let changes = from.list(usize::MAX, "a mailbox's record", change)?;
@@ -61,7 +66,7 @@ impl CutReader {
             }
         }
         if !changes.is_empty() {
-            self.last = graph.cut_of(self.placed.values().copied());
+            self.last = graph.cut_of(self.placed.values().copied()).into();
         }
         Ok((self.last.clone(), self.unplaced.values().copied().collect()))
     }

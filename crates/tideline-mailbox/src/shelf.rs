@@ -105,6 +105,7 @@ impl Shelf {
     pub fn decode(graph: &Graph, from: &mut Reader) -> Result<Self, Malformed> {
         let (parts, (operations, lost)) =
             (Part::decode_list(from)?, CutReader::default().next(graph, from)?);
+        let operations = Cut::clone(&operations);
         let shelf = Self { parts, operations, since_s: from.number()?, ..Self::default() };
         Ok(if lost.is_empty() { shelf } else { Self::default() })
     }

@@ -45,6 +45,13 @@ impl Cut {
         other.branches_beyond(self).next().is_none()
     }
 
+    /// Whether the two hold the same operations.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let shared = self.ends.len().min(other.ends.len());
+        self.ends[..shared] == other.ends[..shared]
+            && self.ends[shared..].iter().chain(&other.ends[shared..]).all(|&end| end == 0)
+    }
+
     /// The number of operations held.
     pub fn count(&self, graph: &Graph) -> usize {
         self.branches().map(|branch| self.seqs(graph, branch).len()).sum()

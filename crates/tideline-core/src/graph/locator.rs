@@ -8,7 +8,7 @@
 use arrayvec::ArrayVec;
 use imbl::OrdMap;
 
-use super::{Branch, BranchId, Graph, IdCache, Name, ShortName, id_index::IdIndex};
+use super::{Branch, BranchId, Cut, Graph, IdCache, Name, ShortName, id_index::IdIndex};
 use crate::{Log, Op};
 
 /// How many branches are searched, among those whose authors' keys begin alike.
@@ -48,6 +48,19 @@ impl Graph {
     pub(crate) fn locate_with(&self, name: &Name, cache: &mut IdCache) -> Option<Op> {
         self.search(name.author, name.log, name.seq, &name.id, cache)
             .or_else(|| self.locator.indexed.like(&name.id).find(|&op| self.name(op) == *name))
+    }
+
+    /// As [`Graph::cut_of`], for operations that have been found by these names. A name that can be of only one
+    /// branch says where its operation is, so that no page of the runs is read.
+    pub fn cut_of_named<'a>(&self, found: impl IntoIterator<Item = (&'a Name, Op)>) -> Cut {
+        let mut cut = Cut::default();
+        for (name, op) in found {
+            match self.locator.searched.get(&(name.author, name.log)).map(|it| &it[..]) {
+                Some(&[branch]) => cut.insert_up_to(self, branch, name.seq + 1),
+                _ => cut.insert(self, op),
+            }
+        }
+        cut
     }
 
     /// An edit that fits a short name. Only the first few branches of a log are searched.
