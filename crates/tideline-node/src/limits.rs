@@ -11,9 +11,17 @@ pub const SALTING_PAUSE_S: u32 = 5;
 pub const COMPLETION_PATIENCE: Duration = Duration::from_secs(10);
 /// Small blocks are joined after a pause of this long.
 pub const TIDY_PAUSE: Duration = Duration::from_millis(20);
+/// If more than so many are open, the dossier on screen too lets go of the pages that a catch-up has read,
+pub const FEW_OPEN_DOSSIERS: usize = 4;
+/// after this long a pause, in which it is shown.
+pub const SCREEN_PAGES_PAUSE: Duration = Duration::from_millis(100);
 /// A new snapshot is made once this many operations have come since the last. They take 40 ms to replay.
 pub const SNAPSHOT_LAG: u32 = 30_000;
-/// It waits for this long a pause in the user's work and in new operations, or for the dossier to close.
+/// A dossier that closes renews its snapshot sooner: once one operation in so many is missing from it, and at least so
+/// many. Each load would replay them, which for one takes as long as to write sixty.
+pub const CLOSING_SNAPSHOT_SHARE: u32 = 128;
+pub const LEAST_SNAPSHOT_LAG: u32 = 2000;
+/// A new snapshot waits for this long a pause in the user's work and in new operations, or for the dossier to close.
 pub const SNAPSHOT_PAUSE: Duration = Duration::from_secs(2);
 /// With this many it waits that long only since the load or the last snapshot. A busy dossier has no
 /// pause, and a crash would have them all replayed.

@@ -46,7 +46,7 @@ pub(crate) struct Shared {
     pub pressing_loads: Arc<Semaphore>,
     /// Each [`InHand`](crate::InHand) holds a receiver.
     pub screen_work: watch::Sender<()>,
-    leases: Leases,
+    pub(crate) leases: Leases,
     pub lending: crate::lending::Lending,
     pub transfers: Transfers,
     pub enquiries: crate::network::enquiry::Enquiries,

@@ -96,23 +96,33 @@ impl Peer {
     /// Waits until a long frame for `id` may be handled.
     pub(crate) async fn turn_for_long_frame(&self, id: OpId) -> Option<InHand> {
         let in_hand = self.take_in_hand(id);
-        let is_returning =
-            self.state().network_since.is_some_and(|it| it.elapsed() < limits::RETURN);
-        if in_hand.is_none() && is_returning {
-            _ = timeout(limits::SCREEN_PATIENCE, self.screen_at_rest()).await;
+        if in_hand.is_none() {
+            self.let_screen_work_pass().await;
         }
         in_hand
     }
 
-    /// Keeps a load from beginning while the screen has work in hand or a removal is waiting for a load, for
-    /// as long as `id` gives way.
+    /// Keeps a load from beginning while the screen has work in hand, and for as long as `id` gives way, while a
+    /// removal is waiting for a load.
     pub(crate) async fn let_pressing_work_pass(&self, id: OpId) {
-        let Some(patience) = self.gives_way_for(id) else { return };
+        let Some(patience) = self.gives_way_for(id) else {
+            return self.let_screen_work_pass().await;
+        };
         let passed = async {
             drop(self.0.pressing_loads.acquire().await);
             self.screen_at_rest().await;
         };
-        _ = timeout(patience.min(limits::SCREEN_PATIENCE), passed).await;
+        if timeout(patience.min(limits::SCREEN_PATIENCE), passed).await.is_err() {
+            let rest = limits::SCREEN_PATIENCE.saturating_sub(patience);
+            _ = timeout(rest, self.screen_at_rest()).await;
+        }
+    }
+
+    /// Waits while the screen has work in hand, if the laptop is returning, but not for long.
+    async fn let_screen_work_pass(&self) {
+        if self.state().network_since.is_some_and(|it| it.elapsed() < limits::RETURN) {
+            _ = timeout(limits::SCREEN_PATIENCE, self.screen_at_rest()).await;
+        }
     }
 
     async fn screen_at_rest(&self) {

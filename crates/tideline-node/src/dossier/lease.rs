@@ -69,6 +69,11 @@ impl Leases {
         Some(self.grant(id, room.ok()?))
     }
 
+    /// Whether some dossier is waiting for room.
+    pub fn are_wanted(&self) -> bool {
+        self.waiting.receiver_count() > 0
+    }
+
     /// How much room a dossier takes, unless it is needed again soon after closing.
     fn charge(&self, id: OpId, operations: u32) -> Option<u32> {
         let is_back = self.granted().get(&id).is_some_and(|since| since.elapsed() < limits::IDLE);

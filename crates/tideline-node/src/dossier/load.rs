@@ -140,6 +140,9 @@ impl OpenDossier {
             open.damage_records.save_inventory(&mut open.replica);
         }
         open.review_bars();
+        if snapshot_covers > 0 {
+            open.note_added(open.dossier().graph().end().0.saturating_sub(snapshot_covers));
+        }
         if lost_facts.awaited_work && open.await_unnamed().is_ok() {
             // What is left only has the next load begin that wait again.
             _ = super::facts::clear_awaited(&open.records(), &mut open.unsettled_hubs);

@@ -46,7 +46,12 @@ impl OpenDossier {
         self.anchor_if_due();
         self.save_quotas();
         self.await_snapshot();
-        if self.snapshot_due(Instant::now()).is_some() {
+        let least_lag = match self.snapshot_covers {
+            covers if covers == 0 || self.peer.0.leases.are_wanted() => limits::SNAPSHOT_LAG,
+            covers => (covers / limits::CLOSING_SNAPSHOT_SHARE)
+                .clamp(limits::LEAST_SNAPSHOT_LAG, limits::SNAPSHOT_LAG),
+        };
+        if self.needs_snapshot(least_lag) {
             self.write_snapshot(|_, _| {});
             self.await_snapshot();
         }
@@ -55,18 +60,39 @@ impl OpenDossier {
     /// When a new snapshot is due, if the next load would have many operations to replay, or to survey.
     pub(crate) fn snapshot_due(&self, last_used: Instant) -> Option<Instant> {
         let lag = self.dossier().graph().end().0 - self.snapshot_covers;
-        let is_needed = lag.max(self.survey_lag()) >= limits::SNAPSHOT_LAG
-            && !self.replica.is_ahead_of_log()
-            && !self.set_aside.is_busy()
-            && self.snapshot_writer.as_ref().is_none_or(JoinHandle::is_finished);
         // During a first copy each is half as large again as the last, so that all cost as much as three.
         let is_urgent = match self.is_complete() {
             true => lag >= limits::LONGEST_SNAPSHOT_LAG,
             false => lag >= limits::FIRST_COPY_SNAPSHOT_LAG.max(self.snapshot_covers / 2),
         };
-        is_needed.then_some(
+        self.needs_snapshot(limits::SNAPSHOT_LAG).then_some(
             if is_urgent { self.last_snapshot } else { last_used } + limits::SNAPSHOT_PAUSE,
         )
+    }
+
+    /// Whether the snapshot lacks so many operations, or a long survey, and another can be made now.
+    fn needs_snapshot(&self, least_lag: u32) -> bool {
+        let lag = self.dossier().graph().end().0 - self.snapshot_covers;
+        (lag >= least_lag || self.survey_lag() >= limits::SNAPSHOT_LAG)
+            && !self.replica.is_ahead_of_log()
+            && !self.set_aside.is_busy()
+            && self.snapshot_writer.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    /// When the pages that a catch-up or a replay has read are to go.
+    pub(crate) fn pages_due(&self, last_used: Instant) -> Option<Instant> {
+        self.has_spent_pages.then(|| match self.peer.is_behind_screen(self.dossier().id()) {
+            true => last_used,
+            false => last_used + limits::SCREEN_PAGES_PAUSE,
+        })
+    }
+
+    /// Notes that so many operations have been added at once. The dossier on screen keeps the pages that this has read,
+    /// unless many are open.
+    pub(crate) fn note_added(&mut self, operations: u32) {
+        self.has_spent_pages |= operations >= limits::CATCH_UP_OPERATIONS
+            && (self.peer.is_behind_screen(self.dossier().id())
+                || self.peer.open_dossiers().len() > limits::FEW_OPEN_DOSSIERS);
     }
 
     /// Has another thread make a snapshot and save it.

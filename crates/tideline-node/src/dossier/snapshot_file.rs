@@ -3,6 +3,7 @@
 use std::{fmt, ops::Range, sync::Arc, thread};
 
 use tideline_core::{Dossier, OpId, Restore, SnapshotSource};
+use tideline_platform::memory::make_room;
 use tideline_store::{LargeValue, Records, record};
 use tideline_sync::Loader;
 use tokio::runtime::Handle;
@@ -23,7 +24,13 @@ pub(super) fn loader(peer: &Peer, id: OpId, records: &Records) -> Loader {
     let Some((Ok(end), file)) = file.map(|file| (Restore::end_of(id, &file), file)) else {
         return Loader::new(id);
     };
-    let reading = thread::spawn(move || Restore::begin(id, file).ok());
+    // The tables take a third as much memory as the file has bytes, and a catch-up's pages may take as much again.
+    let room_bytes = (file.size_bytes() / 3) as usize;
+    let reading = thread::spawn(move || {
+        make_room(room_bytes);
+        Restore::begin(id, file).ok()
+    });
+    make_room(room_bytes);
     Loader::awaiting_snapshot(id, end, move || reading.join().ok().flatten())
 }
 
@@ -82,7 +89,10 @@ impl SnapshotSource for SnapshotFile {
         thread::scope(|scope| {
             for (nth, job) in jobs.iter_mut().enumerate().rev() {
                 if nth > 0 && self.size_bytes() >= limits::LARGE_SNAPSHOT_BYTES {
-                    scope.spawn(job);
+                    scope.spawn(move || {
+                        make_room((self.size_bytes() / 12) as usize);
+                        job();
+                    });
                 } else {
                     job();
                 }

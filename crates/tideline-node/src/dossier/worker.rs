@@ -373,8 +373,7 @@ impl Worker {
                         last_used = Instant::now();
                     }
                     let added = open.dossier().graph().end().0.saturating_sub(operations.0);
-                    open.has_spent_pages |= added >= limits::CATCH_UP_OPERATIONS
-                        && open.peer.is_behind_screen(open.dossier().id());
+                    open.note_added(added);
                     has_stirred |= urgency != Urgency::User;
                 }
                 None if self.is_stopping() => return open.close(),
@@ -490,13 +489,16 @@ impl OpenDossier {
             .chain(self.urgent_anchor_due())
             .chain(self.set_aside.due(now))
             .map(|due| Duration::from_millis(due.saturating_sub(now)));
-        let tidying = (self.has_spent_pages
-            || self.replica.is_untidy() && !self.replica.disk().is_full)
+        let tidying = (self.replica.is_untidy() && !self.replica.disk().is_full)
             .then_some(limits::TIDY_PAUSE);
+        let pages = self
+            .pages_due(last_used)
+            .map(|due| due.saturating_duration_since(Instant::now()).max(limits::TIDY_PAUSE));
         let snapshot =
             self.snapshot_due(last_used).map(|due| due.saturating_duration_since(Instant::now()));
         timeout
             .chain(tidying)
+            .chain(pages)
             .chain(snapshot)
             .chain(self.sender.patience())
             .fold(limits::IDLE.saturating_sub(last_used.elapsed()), Duration::min)
@@ -523,7 +525,8 @@ impl OpenDossier {
 
     fn do_chores(&mut self, last_used: Instant) {
         self.tidy();
-        if std::mem::take(&mut self.has_spent_pages) {
+        if self.pages_due(last_used).is_some_and(|due| due <= Instant::now()) {
+            self.has_spent_pages = false;
             self.replica.drop_pages();
             tideline_platform::memory::release();
         }

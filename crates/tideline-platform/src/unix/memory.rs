@@ -16,6 +16,19 @@ pub fn tune() {
     }
 }
 
+/// Lets the calling thread's heap grow by about so much without a system call for each page or two. That takes no memory:
+/// the allocator leaves open for writing whatever a heap has once reached.
+pub fn make_room(bytes: usize) {
+    /// Too small to be mapped on its own.
+    const BLOCK_BYTES: usize = 1000 << 10;
+    /// A thread's heap cannot pass 64 MB, and a second one would go with its blocks.
+    const MOST_BLOCKS: usize = 48;
+    if cfg!(all(target_os = "linux", target_env = "gnu")) {
+        let blocks = 0..MOST_BLOCKS.min(bytes / BLOCK_BYTES);
+        std::hint::black_box(Vec::from_iter(blocks.map(|_| Vec::<u8>::with_capacity(BLOCK_BYTES))));
+    }
+}
+
 /// Returns the free pages among small blocks.
 pub fn release() {
     #[cfg(target_os = "macos")]

@@ -22,5 +22,8 @@ pub mod memory {
     pub fn tune() {}
 
     /// Does nothing.
+    pub fn make_room(_bytes: usize) {}
+
+    /// Does nothing.
     pub fn release() {}
 }
