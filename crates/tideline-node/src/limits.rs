@@ -66,7 +66,7 @@ pub const SCREEN_CATCH_UP: Duration = Duration::from_millis(600);
 /// The longest that a long frame or a load of theirs waits for it,
 pub const SCREEN_PATIENCE: Duration = Duration::from_millis(400);
 /// and how long it must have been at rest, since a view follows its last pack.
-pub const SCREEN_REST: Duration = Duration::from_millis(20);
+pub const SCREEN_REST: Duration = Duration::from_millis(40);
 /// How many operations may be in the dossiers that are open only to catch up: about 250 MB of memory.
 /// No one dossier counts for more than half.
 pub const LEASED_OPERATIONS: u32 = 20_000_000;

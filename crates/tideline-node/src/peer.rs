@@ -44,9 +44,9 @@ pub(crate) struct Shared {
     pub loads: Arc<Semaphore>,
     /// Those for a dossier in which a removal may be waiting.
     pub pressing_loads: Arc<Semaphore>,
-    /// Each [`InHand`](crate::InHand) holds a receiver.
-    pub screen_work: watch::Sender<()>,
-    pub(crate) leases: Leases,
+    /// Each [`InHand`](crate::InHand) holds a receiver, and says when it has ended.
+    pub screen_work: watch::Sender<Option<tokio::time::Instant>>,
+    pub leases: Leases,
     pub lending: crate::lending::Lending,
     pub transfers: Transfers,
     pub enquiries: crate::network::enquiry::Enquiries,
@@ -206,7 +206,7 @@ impl Peer {
             endpoint: OnceLock::new(),
             loads: Arc::new(Semaphore::new(limits::BACKGROUND_LOADS)),
             pressing_loads: Arc::new(Semaphore::new(limits::PRESSING_LOADS)),
-            screen_work: watch::Sender::new(()),
+            screen_work: watch::Sender::new(None),
             leases: Leases::new(),
             lending: Default::default(),
             transfers: Transfers::new(),

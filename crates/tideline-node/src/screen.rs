@@ -16,14 +16,21 @@ use tideline_core::OpId;
 use tideline_store::record;
 use tokio::{
     sync::{oneshot, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{Error, Peer, limits};
 
 /// Held while a long frame or a view of the dossier on screen is being worked on.
 pub struct InHand {
-    _until_dropped: watch::Receiver<()>,
+    work: watch::Sender<Option<Instant>>,
+    _until_dropped: watch::Receiver<Option<Instant>>,
+}
+
+impl Drop for InHand {
+    fn drop(&mut self) {
+        self.work.send_replace(Some(Instant::now()));
+    }
 }
 
 impl Peer {
@@ -90,7 +97,8 @@ impl Peer {
     /// Has the other dossiers give way to some work on `id` until this is dropped, if that one is on screen.
     pub fn take_in_hand(&self, id: OpId) -> Option<InHand> {
         let is_focus = self.state().focus == Some(id);
-        is_focus.then(|| InHand { _until_dropped: self.0.screen_work.subscribe() })
+        let work = &self.0.screen_work;
+        is_focus.then(|| InHand { work: work.clone(), _until_dropped: work.subscribe() })
     }
 
     /// Waits until a long frame for `id` may be handled.
@@ -126,9 +134,14 @@ impl Peer {
     }
 
     async fn screen_at_rest(&self) {
-        while !self.0.screen_work.is_closed() {
-            self.0.screen_work.closed().await;
-            sleep(limits::SCREEN_REST).await;
+        let work = &self.0.screen_work;
+        loop {
+            work.closed().await;
+            let rested_at = work.borrow().map(|ended_at| ended_at + limits::SCREEN_REST);
+            match rested_at.filter(|&it| Instant::now() < it) {
+                Some(rested_at) => sleep_until(rested_at).await,
+                None => return,
+            }
         }
     }
 }

@@ -504,6 +504,27 @@ async fn a_dossier_that_is_never_left_alone_still_gets_a_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_dossier_that_closes_after_a_days_work_renews_its_snapshot_but_not_for_a_line() {
+    let folder = TempDir::new().unwrap();
+    let mut ann = Laptop::start(folder.path().into(), false).await;
+    let id = ann.peer.create(Founding::sole(ann.peer.key(), [7; 32]), Vec::new()).await.unwrap();
+    let mut snapshots = Vec::new();
+    for keystrokes in [40_000, 100, 3000] {
+        let type_at_length = move |author: &mut Author| {
+            let root = author.new_document("notes")?;
+            (root..root + keystrokes)
+                .try_for_each(|last| author.insert(Anchor::after(last), "x").map(drop))
+        };
+        ann.peer.with(id, move |open| open.sign(type_at_length)).await.unwrap().unwrap();
+        ann = Laptop::start(ann.stop().await, false).await;
+        let record = |open: &mut OpenDossier| open.records().get(record::SNAPSHOT).unwrap();
+        snapshots.push(ann.peer.with(id, record).await.unwrap().unwrap());
+    }
+    assert!(snapshots[0] == snapshots[1] && snapshots[1] != snapshots[2]);
+    ann.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_that_is_damaged_while_its_dossier_is_open_or_closed_costs_only_time() {
     let folder = TempDir::new().unwrap();
     let mut ann = Laptop::start(folder.path().into(), false).await;

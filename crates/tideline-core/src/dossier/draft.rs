@@ -113,11 +113,12 @@ impl<'a> Draft<'a> {
         graph.check_links(&links)?;
         graph.check_edit(edit)?;
         graph.check_ownership(links.author, edit)?;
-        if let Some(op) = graph.repeated(&links, edit) {
+        let successor = links.prev.and_then(|prev| graph.successor(prev));
+        if let Some(op) = successor.filter(|&it| graph.is_repeat(it, &links, edit)) {
             return Ok(op);
         }
         let id = graph.edit_id(&links, edit, &mut self.id_cache, &mut self.scratch);
-        let existing = graph.existing(&links, id, &mut self.id_cache);
+        let existing = graph.existing(&links, successor, id, &mut self.id_cache);
         Ok(existing.unwrap_or_else(|| graph.push_edit(id, &links, edit)))
     }
 

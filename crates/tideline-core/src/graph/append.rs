@@ -95,12 +95,17 @@ impl Graph {
         Arc::make_mut(&mut self.branches[branch.index()]).tip_id = id;
     }
 
-    /// The operation that follows `links.prev` on its branch, if it has just these links and does just this. Its id
-    /// is then the same too, so work that comes a second time is recognised without hashing.
-    pub(crate) fn repeated(&self, links: &Links, edit: &Edit) -> Option<Op> {
-        let (branch, prev_seq) = self.position(links.prev?);
+    /// The operation that follows `prev` on its branch. Only a tip has none, since the first to arrive extends it.
+    pub(crate) fn successor(&self, prev: Op) -> Option<Op> {
+        let (branch, prev_seq) = (prev.0 + 1 < self.end.0).then(|| self.position(prev))?;
         let (branch, seq) = (self.branch(branch), prev_seq + 1);
-        let piece = self.piece((seq < branch.seqs.end).then(|| branch.op_at(seq))?);
+        (seq < branch.seqs.end).then(|| branch.op_at(seq))
+    }
+
+    /// Whether the successor of `links.prev` has just these links and does just this. Its id is then the same too,
+    /// so work that comes a second time is recognised without hashing.
+    pub(crate) fn is_repeat(&self, successor: Op, links: &Links, edit: &Edit) -> bool {
+        let piece = self.piece(successor);
         let (held, mut after) = (piece.salted_after(), links.after.ops.to_vec());
         after.sort_unstable();
         // No comparison takes longer than the shorter of the two.
@@ -113,25 +118,26 @@ impl Graph {
             (Effect::Edit(held), _) => held == edit,
             _ => false,
         };
-        let is_same = does_the_same
+        does_the_same
             && held.ops == after
             && (after.is_empty() || held.salt == links.after.salt)
-            && piece.claims() == links.claims;
-        is_same.then_some(piece.first())
+            && piece.claims() == links.claims
     }
 
-    /// The edit with this id and these links, if it is here already.
-    pub(crate) fn existing(&self, links: &Links, id: OpId, cache: &mut IdCache) -> Option<Op> {
+    /// The edit with this id and these links, if it is here already, given the [successor](Graph::successor) of its `prev`.
+    pub(crate) fn existing(
+        &self,
+        links: &Links,
+        successor: Option<Op>,
+        id: OpId,
+        cache: &mut IdCache,
+    ) -> Option<Op> {
         let mut seq = 0;
-        if let Some((branch, prev_seq)) = links.prev.map(|prev| self.position(prev)) {
-            seq = prev_seq + 1;
-            let branch = self.branch(branch);
-            if seq == branch.seqs.end {
-                // A tip has no successor: the first to arrive would have extended its branch.
-                return None;
-            } else if self.cached_id(branch.op_at(seq), cache) == id {
-                return Some(branch.op_at(seq));
+        if let Some(prev) = links.prev {
+            if self.cached_id(successor?, cache) == id {
+                return successor;
             }
+            seq = self.position(prev).1 + 1;
         }
         self.locate(&Name::new(links.author, Log::Edits, seq, id)).filter(|&op| self.id(op) == id)
     }

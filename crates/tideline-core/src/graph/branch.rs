@@ -73,6 +73,9 @@ impl Branch {
 
     /// The end of the seqs of those of its operations that arrived before `op`.
     pub fn end_before(&self, op: Op) -> u32 {
+        if self.tip() < op {
+            return self.seqs.end;
+        }
         // What is sought is usually recent, so the steps back from the tip begin small.
         let (Range { start: mut low, end: mut high }, mut step) = (self.seqs.clone(), 1);
         while low < high {

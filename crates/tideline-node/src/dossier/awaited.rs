@@ -188,8 +188,7 @@ impl OpenDossier {
     /// Waits for an operation that was turned away at a hub, since the mailbox's own record has no reserve.
     pub(super) fn await_turned_away(&mut self, name: Option<Name>) {
         let ledger = self.dossier().permissions().ledger;
-        let by_its_author =
-            |name: Name| Some((ledger.named().find(|it| it.0.starts_with(&name.author))?, name));
+        let by_its_author = |name: Name| Some((ledger.named_like(name.author).next()?, name));
         self.adopt_awaited(Vec::from_iter(name.and_then(by_its_author)));
     }
 
@@ -209,7 +208,7 @@ impl OpenDossier {
         let is_member = |who| permissions.roster.role(who).is_some();
         is_member(*by)
             && self.is_missing(name)
-            && permissions.ledger.named().any(|it| it.0.starts_with(&name.author) && is_member(it))
+            && permissions.ledger.named_like(name.author).any(is_member)
     }
 
     /// A first copy that has not begun must leave no record behind.

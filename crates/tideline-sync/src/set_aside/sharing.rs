@@ -83,7 +83,7 @@ impl<D: Disk> Replica<D> {
     /// Whether an operation that is not here may count, since its author is unknown, may edit, or may contest.
     pub fn may_count(&self, name: &Name) -> bool {
         let Permissions { ledger, roster, .. } = self.dossier.permissions();
-        let mut authors = ledger.named().filter(|it| it.0.starts_with(&name.author)).peekable();
+        let mut authors = ledger.named_like(name.author).peekable();
         let may_sign = |who| match name.log {
             Log::Edits => roster.role(who) >= Some(Role::Editor),
             Log::Permissions => self.is_worth_dialling(who),

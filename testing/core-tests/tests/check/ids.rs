@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tideline_core::{
-    Anchor, Char, Dossier, Draft, Edit, Founding, Links, Log, Op, Restore, Signer,
+    After, Anchor, Char, Dossier, Draft, Edit, Founding, Links, Log, Op, Restore, Signer,
     graph::{Graph, MOST_HASHES_FOR_AN_ID, Name},
     reads,
 };
@@ -109,6 +109,83 @@ fn ids_are_true_when_each_pack_links_many_old_runs() -> Result<()> {
         }
         check_ids(&follower)?;
         assert_eq!(follower.now().digest(), dossier.now().digest());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pack_that_comes_again_is_not_hashed_again() -> Result<()> {
+    let (dice, mut dossier) = (&mut ChaCha8Rng::seed_from_u64(1), pasted()?);
+    let (mut had, mut follower) = (dossier.graph().whole(), dossier.clone());
+    let mut draft = dossier.draft();
+    for _ in 0..200 {
+        let (last, chars) = (Op(draft.graph().end().0 - 1), draft.graph().char_count());
+        let (links, at) = (Links::following(ann().key(), last), dice.random_range(1..chars));
+        let last = draft.type_text(links, Anchor::after(at), "the tide is out")?;
+        erase(&mut draft, last, chars + 3..chars + 9)?;
+    }
+    draft.seal_as(&ann(), 0)?.commit();
+    let packs = dossier.graph().packs(&mut had, &dossier.graph().whole())?;
+    let mut hashes_to_receive = || {
+        let before = reads::hashes();
+        packs.iter().try_for_each(|pack| follower.receive(pack).map(drop))?;
+        anyhow::Ok((reads::hashes() - before) as usize)
+    };
+    assert!(hashes_to_receive()? > 2000);
+    assert!(hashes_to_receive()? <= 4 * MOST_HASHES_FOR_AN_ID);
+    Ok(())
+}
+
+#[test]
+fn an_edit_that_differs_in_anything_from_the_one_in_its_place_is_a_fork() -> Result<()> {
+    let mut dossier = pasted()?;
+    let mut draft = dossier.draft();
+    let plain = Links::following(ann().key(), Op(draft.graph().end().0 - 1));
+    let after = |ops, salt| Links { after: After { ops, salt: [salt; 16] }, ..plain };
+    let insert = |anchor, text: &str| Edit::Insert { anchor, text: text.into() };
+    let delete = |chars| Edit::Delete { ranges: Vec::from_iter([chars]) };
+    let edits = [
+        (plain, insert(Anchor::after(1), "a")),
+        (plain, insert(Anchor::after(1), "ab")),
+        (plain, insert(Anchor::after(1), "b")),
+        (plain, insert(Anchor::after(2), "a")),
+        (plain, insert(Anchor::before(1), "a")),
+        (plain, delete(1..2)),
+        (plain, delete(2..3)),
+        (plain, delete(1..3)),
+        (after(&[Op(0)], 1), insert(Anchor::after(1), "a")),
+        (after(&[Op(0)], 2), insert(Anchor::after(1), "a")),
+        (after(&[Op(1)], 1), insert(Anchor::after(1), "a")),
+        (Links { claims: &[Op(0)], ..plain }, insert(Anchor::after(1), "a")),
+    ];
+    for (held, (links, edit)) in edits.iter().enumerate() {
+        drop(draft);
+        draft = dossier.draft();
+        let op = draft.edit(*links, edit)?;
+        for (nth, (links, edit)) in edits.iter().enumerate() {
+            assert_eq!(draft.edit(*links, edit)? == op, nth == held, "{nth} after {held}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_branch_knows_how_much_of_it_had_arrived_before_any_operation() -> Result<()> {
+    let (dice, mut dossier) = (&mut ChaCha8Rng::seed_from_u64(1), pasted()?);
+    let mut draft = dossier.draft();
+    for _ in 0..120 {
+        let tips = draft.graph().whole().tips(draft.graph());
+        let tip = *tips[1..].choose(dice).context("there is an edit")?;
+        draft.type_text(Links::following(ann().key(), tip), Anchor::after(1), "ebb")?;
+        add_run(&mut draft, dice)?;
+    }
+    let graph = draft.graph();
+    let mut ends = Vec::from_iter(graph.branches().map(|(_, it)| it.seqs.start));
+    for op in (0..graph.end().0).map(Op) {
+        assert!(graph.branches().map(|(_, it)| it.end_before(op)).eq(ends.iter().copied()));
+        let (branch, seq) = graph.position(op);
+        assert_eq!(graph.branch(branch).op_at(seq), op);
+        ends[branch.0 as usize] = seq + 1;
     }
     Ok(())
 }

@@ -220,6 +220,12 @@ impl Ledger {
         self.people.keys().copied()
     }
 
+    /// Those of them whose keys begin so.
+    pub fn named_like(&self, start: [u8; 4]) -> impl Iterator<Item = Key> {
+        let first = Key(std::array::from_fn(|index| start.get(index).copied().unwrap_or(0)));
+        self.people.range(first..).map(|it| *it.0).take_while(move |it| it.0.starts_with(&start))
+    }
+
     /// Whether `who` is among those [named](Ledger::named).
     pub fn names(&self, who: Key) -> bool {
         self.people.contains_key(&who)
