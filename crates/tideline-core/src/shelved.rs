@@ -170,6 +170,7 @@ impl Place {
 
 /// A page, once it has been read.
 type Slot<T> = OnceLock<Box<[T]>>;
+type Bay<T> = [Slot<T>; BAY];
 
 /// The whole pages of one list. Clones share whatever any of them has read.
 #[derive(Clone, Debug)]
@@ -177,7 +178,7 @@ pub(crate) struct Shelf<T> {
     place: Option<Arc<Place>>,
     pages: usize,
     /// The slots of a bay take memory only once one of them is needed.
-    bays: Arc<[OnceLock<Box<[Slot<T>; BAY]>>]>,
+    bays: Arc<[OnceLock<Box<Bay<T>>>]>,
 }
 
 impl<T> Default for Shelf<T> {
