@@ -1,23 +1,33 @@
 //! The threads that work on the store: one that writes, one for alarms, a reader for each core, and half as many for word.
 //!
 //! A laptop serves its colleagues after four seconds without word of removals. So alarms have a thread
-//! to themselves, word waits for no long page, and no read waits for the disk to sync a post.
+//! to themselves, word waits for no long page, and no read waits for the disk to sync a post. Every page is
+//! made by a reader, even that of a post, since the one writer would otherwise spend most of its time on them.
 
 use std::{
     iter::repeat_n,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, OnceLock, PoisonError},
     thread::{self, JoinHandle},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
 use tideline_core::Key;
-use tideline_mailbox::{Reply, Request, wire::Alarms};
+use tideline_mailbox::{
+    Reply, Request,
+    wire::{Alarms, Page},
+};
 use tideline_net::{Account, Charge, desk::Lane};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
-use super::{Caller, Store, part::Part, reader::Reader, store::Task, turns::Turns};
+use super::{
+    Caller, Store,
+    part::Part,
+    reader::Reader,
+    store::{Done, Written},
+    turns::Turns,
+};
 use crate::{limits, metrics::Metrics};
 
 /// Something that is asked of a thread, and the way back for its answer.
@@ -29,6 +39,8 @@ struct Job<Q> {
 struct Asked {
     caller: Caller,
     request: Request,
+    /// Set once the writer has done its part, and only the page is left to make.
+    written: OnceLock<Written>,
     account: Account,
     _charge: Charge,
 }
@@ -38,18 +50,28 @@ impl Asked {
     fn encode(&self, reply: &Reply) -> Bytes {
         self.account.charged(reply.encode())
     }
+
+    /// Has the store make a page that no reader could, without posting anything again.
+    fn list(&self, store: &mut Store) -> Answer {
+        let Request::Exchange { mailbox, collect, .. } = &self.request else { return None };
+        let (mailbox, collect, (keys, parcels, slip)) =
+            (*mailbox, collect.clone(), Default::default());
+        let listing = Request::Exchange { mailbox, keys, parcels, slip, is_urgent: false, collect };
+        let has_yielded = self.written.get()?.has_yielded;
+        Some(self.encode(&match store.answer(self.caller, &listing, unix_seconds()) {
+            Reply::Page(page) => Reply::Page(Page { has_yielded, ..page }),
+            other => other,
+        }))
+    }
 }
 
 enum Writing {
-    Request {
-        asked: Arc<Asked>,
-        only_notes: bool,
-    },
+    Request(Arc<Asked>),
     /// Whatever has the store to itself.
     Chore(Box<dyn Fn(&mut Store) -> Answer + Send + Sync>),
 }
 
-/// An answer is encoded. A reader gives none if the writer must.
+/// An answer is encoded. A reader gives none if the writer must go first, and the writer none if a reader is to follow.
 type Answer = Option<Bytes>;
 type Queue<Q> = Turns<Job<Q>>;
 
@@ -102,14 +124,11 @@ impl Clerks {
             let (queue, reader) = (queue.clone(), store.reader());
             clerks.hire("reader", move || {
                 while let Some(job) = queue.wait() {
-                    let Asked { caller, request, .. } = &*job.question;
-                    let finish = job.way_back();
-                    finish(
-                        reader
-                            .answer(caller.key, request, unix_seconds())
-                            .as_ref()
-                            .map(|it| job.question.encode(it)),
-                    );
+                    let (asked, finish) = (&job.question, job.way_back());
+                    let Asked { caller, request, written, .. } = &**asked;
+                    let reply =
+                        reader.answer(caller.key, request, written.get().copied(), unix_seconds());
+                    finish(reply.map(|it| asked.encode(&it)));
                 }
             })?;
         }
@@ -149,28 +168,22 @@ impl Clerks {
     ) -> Answer {
         let (is_adding, is_pressing) = (request.is_adding(), lane <= Lane::Awaited);
         let _timer = if is_adding { &self.metrics.posts } else { &self.metrics.reads }.begin();
-        let asked = Arc::new(Asked { caller, request, account: account.clone(), _charge: charge });
+        let (written, account) = (OnceLock::new(), account.clone());
+        let asked = Arc::new(Asked { caller, request, written, account, _charge: charge });
+        let readers = if lane <= Lane::Word { &self.words } else { &self.reads };
         let mut reply = None;
         if !is_adding {
-            let readers = if lane == Lane::Word { &self.words } else { &self.reads };
             reply = readers.ask(caller, is_pressing, asked.clone()).await;
         }
-        let write = |only_notes| {
-            self.writes.ask(
-                caller,
-                is_pressing,
-                Writing::Request { asked: asked.clone(), only_notes },
-            )
-        };
-        // There is only one writer, so it makes no page that a reader can.
-        if !is_adding && reply.is_none() {
-            reply = write(true).await;
-            if reply.is_none() {
-                reply = self.reads.ask(caller, is_pressing, asked.clone()).await;
-            }
-        }
         if reply.is_none() {
-            reply = write(false).await;
+            reply = self.writes.ask(caller, is_pressing, Writing::Request(asked.clone())).await;
+        }
+        if reply.is_none() && asked.written.get().is_some() {
+            reply = readers.ask(caller, is_pressing, asked.clone()).await;
+            if reply.is_none() {
+                let listing = Writing::Chore(Box::new(move |store| asked.list(store)));
+                reply = self.writes.ask(caller, is_pressing, listing).await;
+            }
         }
         reply.inspect(|_| _ = self.metrics.mailbox_requests.inc())
     }
@@ -240,30 +253,29 @@ fn write(store: &mut Store, queue: &Queue<Writing>, metrics: &Metrics) {
             });
             let mut ways_back = Vec::new();
             let group = [first].into_iter().chain(more).map_while(|job| {
-                let &Writing::Request { ref asked, only_notes } = &job.question else {
+                let Writing::Request(asked) = &job.question else {
                     next = Some(job);
                     return None;
                 };
                 let asked = asked.clone();
                 ways_back.push((asked.clone(), job.way_back()));
-                Some((asked, only_notes))
+                Some(asked)
             });
-            let answers = store.answer_together(
-                group,
-                |(it, only_notes)| Task {
-                    caller: it.caller,
-                    request: &it.request,
-                    only_notes: *only_notes,
-                },
-                unix_seconds(),
-            );
+            let answers =
+                store.answer_together(group, |it| (it.caller, &it.request), unix_seconds());
             last_sync = joined_at.elapsed();
             // The post is durable before anyone is told of it, and they are told even if its poster has gone.
-            for ((asked, finish), (reply, pushes)) in ways_back.into_iter().zip(answers) {
+            for ((asked, finish), (done, pushes)) in ways_back.into_iter().zip(answers) {
                 for (recipient, alarms) in pushes {
                     metrics.clients.push(&recipient.0, alarms.encode());
                 }
-                finish(reply.map(|it| asked.encode(&it)));
+                finish(match done {
+                    Done::Answered(reply) => Some(asked.encode(&reply)),
+                    Done::Written(written) => {
+                        _ = asked.written.set(written);
+                        None
+                    }
+                });
             }
         }
         metrics.mailbox_bytes.set(store.look_at_room() as i64);

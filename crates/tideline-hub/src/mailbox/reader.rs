@@ -14,7 +14,12 @@ use rusqlite::{Connection, OpenFlags, Result};
 use tideline_core::Key;
 use tideline_mailbox::wire::{Alarms, Page, Reply, Request};
 
-use super::{alarms, listing, part::Part, slots, soundness, store::keep_statements};
+use super::{
+    alarms, listing,
+    part::Part,
+    slots, soundness,
+    store::{Written, keep_statements},
+};
 
 /// One more connection to a [store](super::Store)'s file. Whatever it cannot answer is for the store,
 /// which also deals with damage. Clones are the same connection.
@@ -41,10 +46,16 @@ impl Reader {
         *self.database() = path.and_then(|path| open(path).ok());
     }
 
-    /// As [`Store::answer`](super::Store::answer), unless something has to be written.
-    pub fn answer(&self, caller: Key, request: &Request, now_s: u32) -> Option<Reply> {
+    /// As [`Store::answer`](super::Store::answer), unless something has yet to be `written`.
+    pub fn answer(
+        &self,
+        caller: Key,
+        request: &Request,
+        written: Option<Written>,
+        now_s: u32,
+    ) -> Option<Reply> {
         let answer = |database: &Connection| match request {
-            _ if request.is_adding() => Ok(None),
+            _ if request.is_adding() && written.is_none() => Ok(None),
             Request::Slot { slot, .. } => slots::list(database, *slot).map(Some),
             Request::Fetch { mailbox, serials, hashes } => {
                 listing::bodies(database, *mailbox, caller, serials, hashes).map(Some)
@@ -52,12 +63,14 @@ impl Reader {
             Request::Exchange { mailbox, collect, .. } => {
                 let hearing = alarms::hearing(database, *mailbox, caller, collect.known_audience)?;
                 // Word must not wait for the writer, and a visit follows it.
-                if !hearing.is_noted && !collect.is_urgent_only {
+                if !hearing.is_noted && !collect.is_urgent_only && written.is_none() {
                     return Ok(None);
                 }
                 let page =
                     listing::page(database, *mailbox, caller, collect, hearing.alarm, now_s)?;
-                Ok(Some(Reply::Page(Page { is_crowded: self.is_crowded.load(Relaxed), ..page })))
+                let is_crowded = self.is_crowded.load(Relaxed);
+                let has_yielded = written.is_some_and(|it| it.has_yielded);
+                Ok(Some(Reply::Page(Page { is_crowded, has_yielded, ..page })))
             }
         };
         self.read(answer)?
@@ -88,7 +101,7 @@ mod tests {
     use tideline_mailbox::wire::{Audience, Collect, MailboxId, Parcel, WrappedKey};
 
     use super::{
-        super::{Store, store::Task},
+        super::{Store, store::Done},
         *,
     };
 
@@ -112,14 +125,11 @@ mod tests {
         store.answer(ann, &exchange(vec![key], vec![parcel]), 0);
 
         let visit = exchange(Vec::new(), Vec::new());
-        assert_eq!(reader.answer(ben, &visit, 0), None);
-        let answers = store.answer_together(
-            [&visit].into_iter(),
-            |request| Task { caller: ben.into(), request, only_notes: true },
-            0,
-        );
-        assert!(matches!(answers[..], [(None, _)]));
-        let reply = reader.answer(ben, &visit, 0);
+        assert_eq!(reader.answer(ben, &visit, None, 0), None);
+        let answers = store.answer_together([&visit].into_iter(), |it| (ben.into(), *it), 0);
+        let [(Done::Written(written), _)] = answers[..] else { anyhow::bail!("it made the page") };
+        let reply = reader.answer(ben, &visit, None, 0);
+        assert_eq!(reply, reader.answer(ben, &visit, Some(written), 0));
         assert!(matches!(&reply, Some(Reply::Page(page)) if page.parcels.len() == 1));
         assert_eq!(reply, Some(store.answer(ben, &visit, 0)));
         Ok(())

@@ -114,16 +114,22 @@ pub struct Store {
     is_crowded: Arc<AtomicBool>,
 }
 
-/// One of a group of requests.
-pub(super) struct Task<'a> {
-    pub caller: Caller,
-    pub request: &'a Request,
-    /// Whether it is enough to note whom the caller heeds, since a [`Reader`] will then make the page.
-    pub only_notes: bool,
-}
-
 /// Who is to be told at once of a post, and what.
 type Pushes = Vec<(Key, Alarms)>;
+
+/// What has come of one request in a group.
+pub(super) enum Done {
+    Answered(Reply),
+    /// All that it asks is written, and its page is left to a reader.
+    Written(Written),
+}
+
+/// What has become of an exchange's post, if it had one.
+#[derive(Clone, Copy)]
+pub(super) struct Written {
+    is_stored: bool,
+    pub has_yielded: bool,
+}
 
 impl Store {
     /// Opens the file at `path`, or with no path keeps everything in memory. Beyond
@@ -170,16 +176,15 @@ impl Store {
         self.path.as_deref().filter(|_| is("journal_mode", "wal") && is("locking_mode", "normal"))
     }
 
-    /// Answers each of some requests, with one sync of the disk for all. If the disk is low or anything
-    /// fails, it answers them one by one. Otherwise a task that [only notes](Task::only_notes) has no reply.
+    /// Writes what each of some requests asks, with one sync of the disk for all. If the disk is low or anything
+    /// fails, it answers them one by one.
     pub(super) fn answer_together<T>(
         &mut self,
         mut group: impl Iterator<Item = T>,
-        asked: impl Fn(&T) -> Task<'_>,
+        asked: impl Fn(&T) -> (Caller, &Request),
         now_s: u32,
-    ) -> Vec<(Option<Reply>, Pushes)> {
+    ) -> Vec<(Done, Pushes)> {
         let (run, capacity_bytes, mut taken) = (self.run, self.capacity_bytes, Vec::new());
-        let is_crowded = self.is_crowded.load(Relaxed);
         let mut together = |database: &mut Connection| {
             let (mut transaction, mut answers, mut bytes) =
                 (database.transaction()?, Vec::new(), 0);
@@ -187,27 +192,30 @@ impl Store {
                 && let Some(next) = group.next()
             {
                 taken.push(next);
-                let Task { caller, request, only_notes } = asked(&taken[answers.len()]);
-                if let (true, Request::Exchange { mailbox, collect, .. }) = (only_notes, request) {
-                    alarms::listen(&transaction, *mailbox, caller.key, collect.known_audience)?;
-                    answers.push((None, Vec::new()));
-                    continue;
-                }
+                let (caller, request) = asked(&taken[answers.len()]);
                 bytes += post_bytes(request);
                 let step = transaction.savepoint()?;
-                let mut reply = match exchange(&step, caller, request, run, capacity_bytes, now_s)?
-                {
-                    Ok(reply) => step.commit().map(|()| reply)?,
-                    Err(refusal) => step.finish().map(|()| Reply::Refused(refusal))?,
+                let done = match request {
+                    Request::Exchange { .. } => {
+                        leave(&step, caller, request, run, capacity_bytes, now_s)?
+                            .map(Done::Written)
+                    }
+                    _ => exchange(&step, caller, request, run, capacity_bytes, now_s)?
+                        .map(Done::Answered),
                 };
-                if let (Request::Exchange { mailbox, collect, .. }, Reply::Page(page)) =
-                    (request, &mut reply)
+                let done = match done {
+                    Ok(done) => step.commit().map(|()| done)?,
+                    Err(refusal) => {
+                        step.finish().map(|()| Done::Answered(Reply::Refused(refusal)))?
+                    }
+                };
+                if let (Request::Exchange { mailbox, collect, .. }, Done::Written(_)) =
+                    (request, &done)
                 {
                     alarms::listen(&transaction, *mailbox, caller.key, collect.known_audience)?;
-                    page.is_crowded = is_crowded;
                 }
-                let pushes = pushes(&transaction, request, &reply);
-                answers.push((Some(reply), pushes));
+                let pushes = pushes(&transaction, request, &done);
+                answers.push((done, pushes));
             }
             transaction.commit().map(|()| answers)
         };
@@ -219,10 +227,10 @@ impl Store {
         if taken.is_empty() {
             taken.extend(group.next());
         }
-        let singly = |Task { caller, request, .. }| {
-            let reply = self.answer(caller, request, now_s);
-            let pushes = pushes(&self.database, request, &reply);
-            (Some(reply), pushes)
+        let singly = |(caller, request)| {
+            let done = Done::Answered(self.answer(caller, request, now_s));
+            let pushes = pushes(&self.database, request, &done);
+            (done, pushes)
         };
         taken.iter().map(&asked).map(singly).collect()
     }
@@ -437,25 +445,11 @@ fn exchange(
         Request::Fetch { mailbox, serials, hashes } => {
             listing::bodies(database, *mailbox, caller.key, serials, hashes).map(Ok)
         }
-        Request::Exchange { mailbox, keys, parcels, slip, is_urgent, collect } => {
-            let post = Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
-            // Parcels that build on a history which the hub has lost would mislead their readers.
-            let may_add =
-                request.is_adding() && listing::knows_cursor(database, *mailbox, collect)?;
-            let has_yielded = may_add
-                && collect.yields
-                && !is_urgent
-                && listing::is_forestalled(database, *mailbox, collect, parcels)?;
-            let urgency = match is_urgent {
-                true => Urgency::Removal,
-                false => Urgency::WordIn(&collect.word_for_outsiders),
+        Request::Exchange { mailbox, collect, .. } => {
+            let has_yielded = match leave(database, caller, request, run, capacity_bytes, now_s)? {
+                Ok(written) => written.has_yielded,
+                Err(refusal) => return Ok(Err(refusal)),
             };
-            if may_add
-                && !has_yielded
-                && let Err(refusal) = post.store(keys, parcels, slip.as_deref(), urgency, run)?
-            {
-                return Ok(Err(refusal));
-            }
             let alarm =
                 alarms::hearing(database, *mailbox, caller.key, collect.known_audience)?.alarm;
             listing::page(database, *mailbox, caller.key, collect, alarm, now_s)
@@ -464,13 +458,46 @@ fn exchange(
     }
 }
 
-/// Who is to be told of the request that has just been answered with `reply`.
-fn pushes(database: &Connection, request: &Request, reply: &Reply) -> Pushes {
-    let (Request::Exchange { mailbox, is_urgent: true, .. }, Reply::Page(page)) = (request, reply)
-    else {
-        return Vec::new();
+/// Stores the post of an exchange. After a refusal it must be undone.
+fn leave(
+    database: &Connection,
+    caller: Caller,
+    request: &Request,
+    run: i64,
+    capacity_bytes: u64,
+    now_s: u32,
+) -> rusqlite::Result<Result<Written, Refusal>> {
+    let nothing = Written { is_stored: false, has_yielded: false };
+    let Request::Exchange { mailbox, keys, parcels, slip, is_urgent, collect } = request else {
+        return Ok(Ok(nothing));
     };
-    let is_stored = request.is_adding() && !page.is_restart;
+    // Parcels that build on a history which the hub has lost would mislead their readers.
+    if !request.is_adding() || !listing::knows_cursor(database, *mailbox, collect)? {
+        return Ok(Ok(nothing));
+    }
+    if collect.yields
+        && !is_urgent
+        && listing::is_forestalled(database, *mailbox, collect, parcels)?
+    {
+        return Ok(Ok(Written { has_yielded: true, ..nothing }));
+    }
+    let urgency = match is_urgent {
+        true => Urgency::Removal,
+        false => Urgency::WordIn(&collect.word_for_outsiders),
+    };
+    let post = Post { database, mailbox: *mailbox, poster: caller, capacity_bytes, now_s };
+    let stored = post.store(keys, parcels, slip.as_deref(), urgency, run)?;
+    Ok(stored.map(|()| Written { is_stored: true, ..nothing }))
+}
+
+/// Who is to be told of the request that has just been `done`.
+fn pushes(database: &Connection, request: &Request, done: &Done) -> Pushes {
+    let Request::Exchange { mailbox, is_urgent: true, .. } = request else { return Vec::new() };
+    let is_stored = match done {
+        Done::Written(written) => written.is_stored,
+        Done::Answered(Reply::Page(page)) => request.is_adding() && !page.is_restart,
+        Done::Answered(_) => false,
+    };
     let raised = is_stored.then(|| alarms::just_raised(database, *mailbox).ok());
     let push = |(key, alarm)| (key, Alarms::from_iter([(*mailbox, alarm)]));
     raised.flatten().into_iter().flatten().map(push).collect()
