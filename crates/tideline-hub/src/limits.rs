@@ -187,12 +187,12 @@ pub const UNCHARGED_BUFFER_BYTES: usize = 16 << 10;
 pub const UNCHARGED_ROLL_BYTES: usize = 4 << 10;
 /// A longer reply to a read on a link needs a lease, or if peers are waiting for it, one of four times this.
 pub const UNLEASED_REPLY_BYTES: usize = 16 << 10;
-/// What all leases may cover at once, which is a quarter of a second of a gigabit,
-pub const LEASED_BYTES: usize = 32 << 20;
+/// What all leases may cover at once, which is a third of a second of a gigabit,
+pub const LEASED_BYTES: usize = 40 << 20;
 /// and those of one host.
-pub const HOST_LEASED_BYTES: usize = 8 << 20;
+pub const HOST_LEASED_BYTES: usize = 10 << 20;
 /// Of each, one part in this many is kept for word of removals.
-pub const LEASED_PARTS_BY_WORD: usize = 4;
+pub const LEASED_PARTS_BY_WORD: usize = 5;
 /// When a lease lapses.
 pub const LEASE: Duration = Duration::from_secs(4);
 

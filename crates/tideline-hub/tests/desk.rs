@@ -9,7 +9,7 @@ use tideline_core::Key;
 use tideline_hub::{Config, Server};
 use tideline_mailbox::{
     Reply, Request,
-    wire::{Audience, Collect, MailboxId, Page, Parcel, Refusal, WrappedKey},
+    wire::{Audience, Collect, MailboxId, Page, Parcel, Refusal, WrappedKey, poster_hint},
 };
 use tideline_net::{
     HubState, LoneLink, Unserved,
@@ -196,6 +196,26 @@ async fn posts_that_come_together_outlast_a_restart_and_those_that_were_refused_
     let labels = BTreeSet::from_iter(page.parcels.iter().map(|it| it.parcel.label[0]));
     assert_eq!(labels, (2..100).filter(|name| name % 3 > 0).collect());
     assert_eq!(page.cursor.serial as usize, labels.len());
+    Ok(())
+}
+
+/// A hub with no file has no readers, so there the writer makes the page after all.
+#[tokio::test]
+async fn a_post_is_stored_once_or_says_that_it_has_yielded_whoever_makes_its_page() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    for mailboxes in [None, Some(folder.path().join("mailboxes.db"))] {
+        let hub = Server::start(Config { mailboxes, ..config() }).await?;
+        let ann = link(&hub, 1, []);
+        let mut post = exchange(9, &[100], true);
+        if let Request::Exchange { collect, .. } = &mut post {
+            (collect.yields, collect.posters) = (true, vec![poster_hint(key(1))]);
+        }
+        for has_yielded in [false, true] {
+            let Reply::Page(page) = ask(&ann, &post).await? else { bail!("no page") };
+            assert_eq!((page.parcels.len(), page.has_yielded), (1, has_yielded));
+        }
+        hub.stop().await;
+    }
     Ok(())
 }
 

@@ -382,7 +382,9 @@ pub const MAIL_LATE_LINK_PATIENCE: Duration = Duration::from_secs(12);
 pub const MAIL_DEFERENCE: Duration = Duration::from_secs(3);
 /// The same on a machine that is short of cores, once one of them has brought some.
 pub const MAIL_CONTENDED_DEFERENCE: Duration = Duration::from_secs(8);
-/// So much of that may go on hearing whether any is.
+/// Nor do colleagues wait for a backlog once its hub has sent nothing for this long, since they would be quicker.
+pub const MAIL_BACKLOG_LULL: Duration = Duration::from_millis(700);
+/// So much of [`MAIL_DEFERENCE`] may go on hearing whether any is.
 pub const MAIL_ROLL_PATIENCE: Duration = Duration::from_secs(1);
 /// Word of removals is asked for beside the reading of a mailbox, once that has kept peers waiting for this long.
 /// Each question that breaks off adds as much to the pause before the next.

@@ -17,6 +17,7 @@ use tokio::{
 
 use super::{
     MailError,
+    hearing::within_last,
     route::{Progress, Route},
     visiting::on_thread,
 };
@@ -139,7 +140,7 @@ impl Arrival {
 
 impl Peer {
     /// Waits while a hub that has answered is sending a dossier's backlog, but not for long, nor once another has
-    /// sent it. Any that is silent, or has had its time, is asked for it no more.
+    /// sent it. Any that is or falls silent, or has had its time, is asked for it no more.
     pub(crate) async fn let_backlog_come(&self, id: OpId) {
         let (routes, network_since) = (self.routes(id), self.state().network_since);
         loop {
@@ -147,6 +148,7 @@ impl Peer {
             for route in &routes {
                 let Some(asked) = route.progress.borrow().backlog_asked else { continue };
                 let since = network_since.map_or(asked, |it| it.min(asked));
+                let since = within_last(limits::MAIL_BACKLOG_LULL, since);
                 if route.client.has_answered(since) && asked.elapsed() < limits::MAIL_DEFERENCE {
                     next = Some(route);
                 } else {

@@ -114,11 +114,10 @@ fn someone_who_has_never_read_a_mailbox_hears_its_removals_by_word_unless_it_has
 /// Ann leaves so many removals, each in a post of its own, and then Mal's. Ben has never read the mailbox.
 fn office_with_removals(count: usize) -> Result<Office> {
     let mut office = Office::of_editors(&["ben", "mal"])?;
-    for nth in 0..count {
-        let leaver = format!("leaver {nth}");
-        let grant = Deed::Grant(key(&leaver), Role::Reader);
+    for _ in 0..count {
+        let grant = Deed::Grant(key("a leaver"), Role::Reader);
         office.person("ann")?.laptop.sign(0, |author| author.deed(&grant).map(drop))?;
-        office.remove("ann", &leaver)?;
+        office.remove("ann", "a leaver")?;
         office.visits(&["ann"])?;
     }
     office.remove("ann", "mal")?;
