@@ -2,8 +2,7 @@
 //! from. With that, two peers can punch holes in their routers.
 //!
 //! The protocol has no place for a password. So only hosts that have a client on the relay are
-//! answered, and each may hold only a few connections for each such client. An answer costs a third as much
-//! as a link, and peers can do without it for a while, so a crowd's links come first.
+//! answered, and each may hold only a few connections for each such client.
 
 use std::{collections::HashMap, io, net::UdpSocket, sync::Arc};
 
@@ -11,7 +10,7 @@ use iroh_relay::quic::ALPN_QUIC_ADDR_DISC;
 use noq::{Endpoint, TokioRuntime, TransportConfig, VarInt, crypto::rustls::QuicServerConfig};
 use tokio::task::JoinSet;
 
-use crate::{limits, metrics::Metrics, relay::lobby::Lobby, sockets::Host};
+use crate::{limits, metrics::Metrics, sockets::Host};
 
 pub(crate) fn open(socket: UdpSocket, mut tls: rustls::ServerConfig) -> io::Result<Endpoint> {
     tls.alpn_protocols = vec![ALPN_QUIC_ADDR_DISC.into()];
@@ -30,7 +29,7 @@ pub(crate) fn open(socket: UdpSocket, mut tls: rustls::ServerConfig) -> io::Resu
 }
 
 /// Answers until the endpoint is closed. The report is part of QUIC, so a connection need only last.
-pub(crate) async fn serve(endpoint: Endpoint, lobby: Lobby, metrics: Arc<Metrics>) {
+pub(crate) async fn serve(endpoint: Endpoint, metrics: Arc<Metrics>) {
     let (mut held_by, mut connections) = (HashMap::<Host, usize>::new(), JoinSet::new());
     while let Some(incoming) = endpoint.accept().await {
         while let Some(Ok(host)) = connections.try_join_next() {
@@ -40,9 +39,7 @@ pub(crate) async fn serve(endpoint: Endpoint, lobby: Lobby, metrics: Arc<Metrics
         }
         let host = Host::of(incoming.remote_address());
         let held = held_by.get(&host).copied().unwrap_or(0);
-        if held >= limits::OBSERVED_PER_CLIENT * metrics.clients.count_at(host)
-            || lobby.goes_before(host)
-        {
+        if held >= limits::OBSERVED_PER_CLIENT * metrics.clients.count_at(host) {
             incoming.ignore();
             continue;
         }

@@ -116,10 +116,7 @@ impl Server {
         );
         let measured = metrics.clone();
         tasks.spawn(async move { measured.lateness.keep_measuring().await });
-        tasks.spawn_on(
-            observer::serve(observer.clone(), lobby.clone(), metrics.clone()),
-            &annex.handle,
-        );
+        tasks.spawn_on(observer::serve(observer.clone(), metrics.clone()), &annex.handle);
         let binding = annex.handle.spawn({
             let (address, clerks, metrics) = (address.clone(), clerks.clone(), metrics.clone());
             async move {

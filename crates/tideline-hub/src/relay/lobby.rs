@@ -112,11 +112,6 @@ impl Lobby {
         host_of.len() > limits::CROWD && hosts.contains_key(&host)
     }
 
-    /// The same, or whether the crowd is of so many hosts that no few can have made it up.
-    pub fn goes_before(&self, host: Host) -> bool {
-        self.keeps_waiting(host) || self.rooms().knocked.hosts.len() > limits::CROWD
-    }
-
     fn rooms(&self) -> MutexGuard<'_, Rooms> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -174,7 +169,6 @@ mod tests {
             (place, eviction)
         }));
         assert!(lobby.keeps_waiting(host(0)) && !lobby.keeps_waiting(Host([192, 0, 2, 9].into())));
-        assert!(lobby.goes_before(host(0)) && !lobby.goes_before(Host([192, 0, 2, 9].into())));
         lobby.make_room(4999 - limits::LOBBY_PLACES);
         let is_evicted = |nth: &usize| crowd[*nth].1.try_recv() == Err(TryRecvError::Closed);
         assert_eq!(Vec::from_iter((0..5000).filter(is_evicted)), [1]);
