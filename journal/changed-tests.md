@@ -813,3 +813,11 @@ No open story was seen that could hold by chance.
 - The stories' libraries keep logs and homes, and `lib/operating.py` has lost the helpers for an earlier program, which no story uses.
 
 The checker's cures for the theft, for vouching beside a sound hub, for the story of a save during an export and for `--these` were then applied.
+
+## Word that is read to its end
+
+| Test | Change | As strict? |
+|---|---|---|
+| `mailbox/word.rs`, `hears_all_by` | It follows an `Inquiry` to its end, as a peer now does, where it took one reply | Yes. No story or assertion has changed. |
+| The stories' `stall_mailboxes` | It can be told which threads to stop | Yes. By default it stops the same. |
+| `bench hub-mail` | Its laptops ask for word in the new lane, and it refuses more laptops than the hub has files for | The load is the same |
