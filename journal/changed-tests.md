@@ -819,5 +819,6 @@ The checker's cures for the theft, for vouching beside a sound hub, for the stor
 | Test | Change | As strict? |
 |---|---|---|
 | `mailbox/word.rs`, `hears_all_by` | It follows an `Inquiry` to its end, as a peer now does, where it took one reply | Yes. No story or assertion has changed. |
+| `the_writer_only_notes_a_first_visit…` | It follows the writer's new interface, which now makes no post's page either | Yes. It has one more assertion. |
 | The stories' `stall_mailboxes` | It can be told which threads to stop | Yes. By default it stops the same. |
 | `bench hub-mail` | Its laptops ask for word in the new lane, and it refuses more laptops than the hub has files for | The load is the same |

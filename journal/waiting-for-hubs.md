@@ -39,7 +39,8 @@ So the peak's tail is not the gate's. A returning laptop waited in three places:
 | For both hubs' backlogs | Up to 3 s | For the first that comes |
 | For the backlog of a hub that had answered with its alarms, and was late with the rest | 3 s | Until it has been silent for 0.7 s |
 
-These are the rules' own figures, and were not timed by themselves. **The first has a cost.** Someone whose removal is only at the silent hub is told which operations the laptop holds after 0.5 s. He got those, and the text, a second or a few later anyway.
+On loopback, the first fell from 4.04 to 4.07 s to 0.55 to 0.59 with a frozen hub, and from 1.55 to 1.61 s to 0.54 to 0.59 with a dead one, in three returns each. The others were not timed by themselves.
+**The first has a cost.** Someone whose removal is only at the silent hub is told which operations the laptop holds after 0.5 s. He got those, and the text, a second or a few later anyway.
 
 **Not built:** receiving at once, while a hub says that a removal is waiting. That would show the names of the tips to the very person removed.
 
@@ -75,4 +76,5 @@ With 6,000 laptops on two cores, 99% had heard in 11.4, 8.2 and 5.8 s before, an
 | A restarted hub still takes about 3 ms for each link | The figures above. No function has 4%. |
 | Word concludes nothing where parcels have expired unread, or a stranger has left an urgent parcel | By its rule. That gate waits for the visit, as before. |
 | Each removal has every member visit both hubs | 1,200 to 1,850 reads a second at each hub of the fifth run, against 300. An inquiry could answer an alarm, if its cursor were kept. |
+| A first visit in a rush fetches packs that a colleague is about to bring | Seen in the work on returns, and not taken up here |
 | A page of over 1 MiB is made for the link, referred, and made again for a dial | Not measured. No page of these fleets was so long. |

@@ -62,7 +62,7 @@ pub enum Finding {
     /// Every removal that was waiting when it began is enforced.
     Heard,
     /// Seal and send this, and give the reply to [`Inquiry::advance`].
-    Ask(Draft),
+    Ask(Box<Draft>),
     /// The hub has no more to tell, but a colleague may bring what is lacking. Advance it again later.
     Lacking,
     /// Only a visit can say.
@@ -116,7 +116,7 @@ impl Inquiry {
         match self.next_page().or_else(|| self.next_fetch(&collector)) {
             Some(draft) => {
                 self.requests += 1;
-                Finding::Ask(Draft(draft))
+                Finding::Ask(Box::new(Draft(draft)))
             }
             None if self.unheard.is_empty() => Finding::Heard,
             None => Finding::Lacking,

@@ -91,7 +91,7 @@ async fn inquire(
             _ if route.progress.borrow().heard >= Some(began) => return Some(()),
             Finding::Ask(draft) => {
                 let mut sealer = route.spare_sealer.twin();
-                let request = sealer.seal(draft, &rand::random());
+                let request = sealer.seal(*draft, &rand::random());
                 answer = Some((sealer, route.ask_for_word(peer, &request).await.ok()?));
             }
             Finding::Lacking if began.elapsed() < limits::MAIL_REMOVAL_PATIENCE => {

@@ -33,7 +33,7 @@ fn inquire(office: &mut Office, name: &str, ask: Question) -> Result<(Finding, V
         sizes.push(reply.encode().len());
         let (opened, person) = (Some(sealer.open(reply)), office.person(name)?);
         match inquiry.advance(&mut person.mailbox, &mut person.laptop.replica, opened, 0) {
-            Finding::Ask(draft) => request = sealer.seal(draft, &[0; 32]),
+            Finding::Ask(draft) => request = sealer.seal(*draft, &[0; 32]),
             finding => return Ok((finding, sizes)),
         }
     }
