@@ -59,7 +59,7 @@ async fn while_they_may_bring_it(peer: &Peer, endpoint: &Endpoint, route: &Route
         let awaits_roll =
             endpoint.awaits_roll(&route.hub) && began.elapsed() < limits::MAIL_ROLL_PATIENCE;
         if !(awaits_roll || is_anyone_present(peer, endpoint, route))
-            || is_nothing_new(peer, route, before.operations).await
+            || is_nothing_new(peer, route, before.operations, is_short()).await
         {
             return;
         }
@@ -77,8 +77,9 @@ pub(super) fn is_anyone_present(peer: &Peer, endpoint: &Endpoint, route: &Route)
     members.any(|it| *it != peer.key() && endpoint.is_present(&it.0))
 }
 
-/// Whether a sync with some colleague has ended, and left the dossier with so many operations.
-async fn is_nothing_new(peer: &Peer, route: &Route, operations: u32) -> bool {
+/// Whether a sync with some colleague has ended, and left the dossier with so many operations. In a rush the
+/// first to end is often with someone who has just returned too, so it may `need_all` to have ended.
+async fn is_nothing_new(peer: &Peer, route: &Route, operations: u32, need_all: bool) -> bool {
     let Some((worker, partners)) = peer.state().dossiers.get(&route.dossier).and_then(|slot| {
         let partners = Vec::from_iter(slot.streams.keys().copied());
         Some((slot.open_worker()?.clone(), partners)).filter(|it| !it.1.is_empty())
@@ -86,8 +87,10 @@ async fn is_nothing_new(peer: &Peer, route: &Route, operations: u32) -> bool {
         return false;
     };
     let look = on_thread(&worker, move |open| {
-        let has_ended = |&key| open.replica.progress(key).is_some_and(|it| it.is_caught_up);
-        Summary::count(&open.replica) == operations && partners.iter().any(has_ended)
+        let has_ended = |&&key: &&_| open.replica.progress(key).is_some_and(|it| it.is_caught_up);
+        let needed = if need_all { partners.len() } else { 1 };
+        Summary::count(&open.replica) == operations
+            && partners.iter().filter(has_ended).count() >= needed
     });
     look.await.unwrap_or(false)
 }

@@ -141,6 +141,20 @@ impl Records {
     /// Sets one copy to `value` durably, in the room that its last value took if that is enough. So
     /// this can work on a full disk, but a failure or a power cut may leave the record damaged.
     pub fn overwrite(&self, name: Record, value: &[u8]) -> Result<(), Error> {
+        self.overwrite_then(name, value, File::sync_all)
+    }
+
+    /// The same for a value that means nothing after a power cut, so only its room is made durable.
+    pub fn overwrite_for_now(&self, name: Record, value: &[u8]) -> Result<(), Error> {
+        self.overwrite_then(name, value, |_| Ok(()))
+    }
+
+    fn overwrite_then(
+        &self,
+        name: Record,
+        value: &[u8],
+        finish: fn(&File) -> io::Result<()>,
+    ) -> Result<(), Error> {
         let file_name = self.file_name(name)?;
         let path = self.directory.join(&file_name);
         let bytes = self.cipher(&file_name)?.encrypt(value).at(&path)?;
@@ -150,7 +164,7 @@ impl Records {
         }
         let mut file = path.open_with(File::options().write(true)).at(&path)?;
         file.write_all(&bytes).at(&path)?;
-        file.set_len(length).and_then(|()| file.sync_all()).at(&path)
+        file.set_len(length).and_then(|()| finish(&file)).at(&path)
     }
 
     /// Makes [`Records::contains`] true of `name` durably, though it has no value. This needs no room
