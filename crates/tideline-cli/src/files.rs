@@ -127,18 +127,65 @@ impl Finished {
 
     /// The same for many, with one wait for each folder.
     pub fn publish_all(files: Vec<Self>) -> Result<(), Problem> {
-        Self::publish_where(files, |_| true)
+        Self::publish_by(files, Self::rename)
     }
 
-    /// The same for those whose place `is_free`, which is asked at the last moment. The rest are dropped.
-    pub fn publish_where(
+    /// The same for those whose target `is_as_found`, which is asked with the place where that file is now.
+    /// The rest are dropped, and their targets are returned.
+    pub fn publish_sparing(
         files: Vec<Self>,
-        mut is_free: impl FnMut(&Path) -> bool,
+        is_as_found: impl Fn(&Path, &Path) -> bool,
+    ) -> Result<Vec<PathBuf>, Problem> {
+        let mut spared = Vec::new();
+        Self::publish_by(files, |file| {
+            let target = file.target.clone();
+            let is_replaced = file.replace_if(|place| is_as_found(&target, place))?;
+            spared.extend((!is_replaced).then_some(target));
+            Ok(())
+        })?;
+        Ok(spared)
+    }
+
+    fn publish_by(
+        files: Vec<Self>,
+        name: impl FnMut(Self) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         let folders = BTreeSet::from_iter(files.iter().map(|it| folder_of(&it.target).to_owned()));
         let _uninterrupted = Leftovers::lock();
-        files.into_iter().filter(|it| is_free(&it.target)).try_for_each(Self::rename)?;
+        files.into_iter().try_for_each(name)?;
         folders.iter().try_for_each(|folder| sync_folder(folder))
+    }
+
+    /// A save can come between any look at the target and a rename. So the two files change places, and the old one
+    /// is looked at again where nobody saves to it.
+    fn replace_if(mut self, is_as_found: impl Fn(&Path) -> bool) -> Result<bool, Problem> {
+        self.may_replace = self.target.symlink_metadata().is_ok();
+        if !is_as_found(&self.target) {
+            return Ok(false);
+        }
+        let (Whole::Named(passing), true) = (&self.whole, self.may_replace) else {
+            return match self.rename() {
+                Err(Problem { kind: Kind::Conflict, .. }) => Ok(false),
+                outcome => outcome.map(|()| true),
+            };
+        };
+        let stamp = |it: &Path| it.metadata().and_then(|it| Ok((it.len(), it.modified()?))).ok();
+        let own = stamp(passing);
+        if file::exchange(passing, &self.target).is_err() {
+            return self.rename().map(|()| true);
+        } else if is_as_found(passing) {
+            return Ok(true);
+        }
+        // If yet another save has come meanwhile, that is the one to keep.
+        let undone =
+            file::exchange(passing, &self.target).and_then(|()| match stamp(passing) == own {
+                true => Ok(()),
+                false => file::exchange(passing, &self.target),
+            });
+        undone
+            .or_else(|_| fs::rename(passing, &self.target))
+            .map_err(|it| file_problem(&self.target, &it))?;
+        Ok(false)
     }
 
     fn rename(self) -> Result<(), Problem> {

@@ -52,6 +52,11 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     patiently(|| fs::rename(from, to))
 }
 
+/// Gives each of two files the other's name, in one step, if the system can. This one cannot.
+pub fn exchange(_one: &Path, _other: &Path) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 /// Deletes a file.
 pub fn remove(path: &Path) -> io::Result<()> {
     patiently(|| fs::remove_file(path))

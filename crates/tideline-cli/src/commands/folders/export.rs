@@ -198,15 +198,12 @@ fn write_folder(
     record.exports.insert(dossier.clone(), export.clone());
     let mut finished = record.draft()?;
     interrupted.publish()?;
-    let mut spared = Vec::new();
-    Finished::publish_where(drafts, |file| {
-        let is_as_found = hash_of(file, hasher).is_ok_and(|it| it == outdated[file].found);
-        spared.extend((!is_as_found).then_some(outdated[file]));
-        is_as_found
+    let spared = Finished::publish_sparing(drafts, |file, place| {
+        hash_of(place, hasher).is_ok_and(|it| it == outdated[file].found)
     })?;
     if !spared.is_empty() {
         // Each is still a change to the text that it had before.
-        for Planned { key, .. } in &spared {
+        for Planned { key, .. } in spared.iter().map(|it| outdated[it.as_path()]) {
             export.files.remove(key);
             export.files.extend(last.as_ref().and_then(|it| Some((key.clone(), it.carried(key)?))));
         }
@@ -214,7 +211,7 @@ fn write_folder(
         finished = record.draft()?;
     }
     finished.publish()?;
-    Ok(spared.into_iter().map(|it| it.file.clone()).collect())
+    Ok(spared)
 }
 
 fn hash_of(file: &Path, hasher: &FolderHasher) -> Result<Option<String>, Problem> {
