@@ -1,6 +1,9 @@
 //! Making a blob of a file.
 
-use std::io::{self, Read, Write};
+use std::{
+    io::{self, BufRead, Read, Write},
+    ops::Range,
+};
 
 use bao_tree::io::sync::outboard;
 use positioned_io::Cursor;
@@ -8,7 +11,7 @@ use ring::aead::Aad;
 
 use super::{
     download::SYNC_PERIOD,
-    file::{hash_tree, require_space},
+    file::{Blob, hash_tree, require_space},
     id::{self, BlobId, BlobKey, PLAINTEXT_BYTES},
 };
 use crate::{
@@ -20,12 +23,11 @@ use crate::{
 pub(super) fn encrypt(
     mut plaintext: impl Read,
     limit_bytes: u64,
+    key: &BlobKey,
     draft: &Draft,
-) -> Result<(BlobId, BlobKey), Error> {
+) -> Result<BlobId, Error> {
     let (mut file, path) = (draft.file(), draft.path());
-    let mut key = BlobKey::default();
-    getrandom::fill(&mut key).map_err(io::Error::from).at(path)?;
-    let (cipher, mut size_bytes, mut bytes) = (id::cipher(&key), 0, Vec::new());
+    let (cipher, mut size_bytes, mut bytes) = (id::cipher(key), 0, Vec::new());
     for segment in 0.. {
         bytes.clear();
         let mut next = plaintext.by_ref().take(PLAINTEXT_BYTES as u64);
@@ -53,5 +55,31 @@ pub(super) fn encrypt(
     let unhashed = BlobId { hash: [0; 32], size_bytes };
     let tree = hash_tree(unhashed, file.try_clone().at(path)?);
     let hash = outboard(Cursor::new(file), unhashed.tree(), tree).at(path)?;
-    Ok((BlobId { hash: hash.into(), size_bytes }, key))
+    Ok(BlobId { hash: hash.into(), size_bytes })
+}
+
+/// The file of which a blob was made.
+pub(super) struct Plaintext {
+    blob: Blob,
+    key: BlobKey,
+    unread: Range<u32>,
+    segment: io::Cursor<Vec<u8>>,
+}
+
+impl Plaintext {
+    pub fn of(blob: Blob, key: BlobKey) -> Self {
+        Self { unread: 0..blob.id.segments(), blob, key, segment: io::Cursor::default() }
+    }
+}
+
+impl Read for Plaintext {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.segment.fill_buf()?.is_empty()
+            && let Some(next) = self.unread.next()
+        {
+            let bytes = self.blob.decrypt(next, &self.key).map_err(io::Error::other)?;
+            self.segment = io::Cursor::new(bytes);
+        }
+        self.segment.read(buffer)
+    }
 }

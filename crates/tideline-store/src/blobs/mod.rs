@@ -108,8 +108,27 @@ impl Blobs {
 
     /// The first half of an [import](Self::import).
     pub fn stage(&self, plaintext: impl Read, limit_bytes: u64) -> Result<Staged, Error> {
+        let mut key = BlobKey::default();
+        getrandom::fill(&mut key).map_err(io::Error::from).at(&self.drafts)?;
+        self.stage_under(key, plaintext, limit_bytes)
+    }
+
+    /// Makes an earlier blob again, of a file that a [`Comparison`] has found to be its own. Any other would reuse
+    /// that blob's nonces.
+    pub fn restage(&self, same: Staged, key: BlobKey) -> Result<Staged, Error> {
+        let (file, path) = (same.draft.file(), same.draft.path());
+        let blob = Blob::unfinished(same.id, file.try_clone().at(path)?, path.clone());
+        self.stage_under(key, import::Plaintext::of(blob, same.key), same.id.size_bytes)
+    }
+
+    fn stage_under(
+        &self,
+        key: BlobKey,
+        plaintext: impl Read,
+        limit_bytes: u64,
+    ) -> Result<Staged, Error> {
         let draft = Draft::beside(&self.drafts.join("blob"))?;
-        let (id, key) = import::encrypt(plaintext, limit_bytes, &draft)?;
+        let id = import::encrypt(plaintext, limit_bytes, &key, &draft)?;
         Ok(Staged { id, key, draft })
     }
 
@@ -124,17 +143,28 @@ impl Blobs {
             joined.fold(sync(own), Result::and)
         })?;
         self.directory.make_folder().at(&self.directory)?;
-        let mut last = None;
+        let (ids, mut last) = (Vec::from_iter(staged.iter().map(|it| it.id)), None);
         for Staged { id, draft, .. } in staged {
             let path = last.insert(self.path(id));
             draft.publish(path, Durability::Cache).at(path)?;
         }
-        last.map_or(Ok(()), |path| path.sync_parent().at(&path))
+        last.map_or(Ok(()), |path| path.sync_parent().at(&path))?;
+        // Only one that has been made again has any such remains.
+        for [_, unfinished @ ..] in ids.into_iter().map(|id| self.places(id)) {
+            unfinished.iter().filter(|it| it.1.is_file()).for_each(|it| _ = it.1.remove());
+        }
+        Ok(())
     }
 
     /// Whether a blob is here whole, as far as is known without reading it.
     pub fn contains(&self, id: BlobId) -> bool {
         self.path(id).is_file()
+    }
+
+    /// Whether a blob is here whole, as reading all of it shows.
+    pub fn is_sound(&self, id: BlobId) -> bool {
+        let is_read = |blob: Blob| (0..id.segments()).all(|it| blob.prove(it).is_ok());
+        self.open(id).ok().flatten().is_some_and(is_read)
     }
 
     /// Opens a blob, if it is here whole.

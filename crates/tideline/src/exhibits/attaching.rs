@@ -10,7 +10,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{lookup::require_free, spare_keys};
-use crate::{Problem, Service, Signed, service::Desk};
+use crate::{Kind, Problem, Service, Signed, service::Desk};
 
 /// The name of a file that is being attached.
 #[derive(Deserialize, IntoParams)]
@@ -40,19 +40,25 @@ pub async fn attach(
     let id = match service.check_attaching(dossier, name.clone()).await {
         Ok(id) => id,
         Err(refusal) => {
+            let mut file = SyncIoBridge::new(StreamReader::new(parts));
+            let mut mended = Ok(None);
+            if refusal.kind == Kind::Conflict {
+                (mended, file) = service.mend_exhibit(dossier, name, file).await?;
+            }
             // A client that is still sending would see a broken connection, and not the reason.
+            parts = file.into_inner().into_inner();
             while let Some(Ok(_)) = parts.next().await {}
-            return Err(refusal);
+            return mended?.ok_or(refusal);
         }
     };
     let file = SyncIoBridge::new(StreamReader::new(parts));
     let attachment = service.peer.store_attachment(id, file).await?;
     // The bytes are durable first, so that no crash can leave a name without them.
     let signed = service.list_attachment(id, attachment, name.clone()).await;
-    if signed.is_err() {
-        _ = service.peer.destroy_attachment(id, &attachment).await;
-    } else {
-        service.note_attached(id, vec![(attachment, name)]).await;
+    match &signed {
+        Ok(_) => service.note_attached(id, vec![(attachment, name)]).await,
+        Err(problem) if may_be_saved(problem) => {}
+        Err(_) => _ = service.peer.destroy_attachment(id, &attachment).await,
     }
     Ok(Attached { signed: signed?, exhibit: attachment.id().to_string() })
 }
@@ -84,6 +90,11 @@ impl Service {
         };
         self.plan_and_sign(&dossier.to_string(), plan, sign_edits).await
     }
+}
+
+/// Whether the edits that failed so may be in the log all the same, and so need their files.
+pub(super) fn may_be_saved(problem: &Problem) -> bool {
+    problem.kind == Kind::Failed
 }
 
 /// Signs what [`plan_exhibit`](tideline_core::View::plan_exhibit) gave, which is at least one edit.

@@ -1,5 +1,6 @@
 //! Attaching many files at once, as a folder's are. They share their waits for the disk, and a file
-//! that is there already is recognised, so the same request can safely be made again.
+//! that is there already is recognised, so the same request can safely be made again. That also mends an exhibit
+//! whose bytes are damaged or missing here.
 
 use std::{
     collections::BTreeSet,
@@ -19,8 +20,11 @@ use tideline_store::blobs::{Blobs, Comparison, Staged};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::ToSchema;
 
-use super::{attaching::sign_edits, lookup::require_free};
-use crate::{Kind, Problem, Service, Signed, lookup, service::Desk};
+use super::{
+    attaching::{Attached, may_be_saved, sign_edits},
+    lookup::require_free,
+};
+use crate::{Kind, Problem, Service, Signed, lookup, service::Desk, spell};
 
 /// So many files are saved and listed together. Each is open until then.
 const GROUP_FILES: usize = 128;
@@ -115,6 +119,8 @@ pub async fn attach_many(
 #[derive(Default)]
 struct Group {
     staged: Vec<(Staged, String)>,
+    /// The bytes of exhibits that are listed, and were not here whole.
+    mended: Vec<Staged>,
     /// What became of those that are not staged.
     others: AttachedMany,
     is_last: bool,
@@ -128,7 +134,10 @@ impl Group {
         blobs: &Blobs,
     ) -> Result<Self, Problem> {
         let mut staged_bytes = 0;
-        while self.staged.len() < GROUP_FILES && staged_bytes < GROUP_BYTES && !self.is_last {
+        while self.staged.len() + self.mended.len() < GROUP_FILES
+            && staged_bytes < GROUP_BYTES
+            && !self.is_last
+        {
             let mut line = Vec::new();
             input.by_ref().take(HEADING_BYTES).read_until(b'\n', &mut line).map_err(unreadable)?;
             self.is_last = line.is_empty();
@@ -166,26 +175,28 @@ impl Group {
             }
             _ => require_free(dossier, &name).err().map(|_| TAKEN.into()),
         };
-        let staged = match obstacle {
-            Some(why) => {
-                io::copy(&mut file, &mut io::sink()).map(|_| Err(why)).map_err(unreadable)?
-            }
-            None => Ok(blobs.stage(&mut file, bytes)?),
+        let is_lacked = |it: &Exhibit| !it.is_deleted && !blobs.is_sound(blob_id(&it.attachment));
+        let lacked = Vec::from_iter(earlier.iter().map(is_lacked));
+        let staged = match obstacle.is_none() || lacked.contains(&true) {
+            true => Some(blobs.stage(&mut file, bytes)?),
+            false => io::copy(&mut file, &mut io::sink()).map(|_| None).map_err(unreadable)?,
         };
         if file.rest.limit() > 0 {
             return Err(unreadable(format!("{name:?} is shorter than its heading says")));
         }
-        let same = earlier
-            .iter()
-            .zip(file.comparisons)
-            .find_map(|(it, test)| test.is_same().then_some(it));
-        match (same, staged) {
-            (Some(same), _) if same.is_deleted => {
+        let same = file.comparisons.into_iter().position(Comparison::is_same);
+        match (same, staged, obstacle) {
+            (Some(same), ..) if earlier[same].is_deleted => {
                 self.others.leave_out(name, "it was attached before and then deleted, so undelete that exhibit if you want it");
             }
-            (Some(_), _) => self.others.unchanged += 1,
-            (None, Ok(staged)) => self.staged.push((staged, name)),
-            (None, Err(why)) => self.others.leave_out(name, why),
+            (Some(same), staged, _) => {
+                if let Some(staged) = staged.filter(|_| lacked[same]) {
+                    self.mended.push(blobs.restage(staged, earlier[same].attachment.key)?);
+                }
+                self.others.unchanged += 1;
+            }
+            (None, Some(staged), None) => self.staged.push((staged, name)),
+            (None, _, why) => self.others.leave_out(name, why.unwrap_or_default()),
         }
         Ok(())
     }
@@ -215,7 +226,45 @@ fn unreadable(why: impl std::fmt::Display) -> Problem {
 }
 
 impl Service {
+    /// Mends the exhibit of this name, if it is not sound here and `input` is its very file. Gives back what is unread.
+    pub(super) async fn mend_exhibit<R: BufRead + Send + 'static>(
+        &self,
+        dossier: &str,
+        name: String,
+        mut input: R,
+    ) -> Result<(Result<Option<Attached>, Problem>, R), Problem> {
+        let copy = |desk: &mut Desk| Ok(desk.dossier().clone());
+        let Ok(copy) = self.with_complete(dossier, copy).await else {
+            return Ok((Ok(None), input));
+        };
+        let (id, blobs) = (copy.id(), self.peer.home().blobs(&copy.id().0));
+        let read = move |input: &mut R| {
+            let mut called = copy.now().exhibits_called(&name).into_iter();
+            let lacked =
+                called.find(|it| !it.is_deleted && !blobs.is_sound(blob_id(&it.attachment)))?;
+            let (heading, mut group) =
+                (Heading { name, bytes: lacked.attachment.size_bytes }, Group::default());
+            group.take(heading, &mut *input, &copy, &blobs).ok()?;
+            let is_all = input.fill_buf().is_ok_and(|it| it.is_empty());
+            let signed = Signed {
+                op: copy.graph().id(lacked.attached).to_string(),
+                name: spell(&copy.graph().name(lacked.attached)),
+                caveat: None,
+            };
+            let attached = Attached { signed, exhibit: lacked.id.to_string() };
+            (is_all && !group.mended.is_empty()).then_some((group.mended, attached))
+        };
+        let reading = tokio::task::spawn_blocking(move || (read(&mut input), input));
+        let (found, input) = reading.await.map_err(Problem::unexpected)?;
+        let Some((mended, attached)) = found else { return Ok((Ok(None), input)) };
+        let kept = self.peer.keep_attachments(id, mended).await;
+        Ok((kept.map(|()| Some(attached)).map_err(Problem::from), input))
+    }
+
     async fn attach_group(&self, dossier: OpId, group: Group) -> Result<AttachedMany, Problem> {
+        if !group.mended.is_empty() {
+            self.peer.keep_attachments(dossier, group.mended).await?;
+        }
         let (mut outcome, (staged, names)): (_, (Vec<_>, Vec<_>)) =
             (group.others, group.staged.into_iter().unzip());
         let attachment = |&Staged { id, key, .. }: &Staged| Attachment {
@@ -236,6 +285,7 @@ impl Service {
         for (index, (attachment, name)) in files.into_iter().enumerate() {
             match &listed {
                 Ok((are_listed, _)) if are_listed[index] => kept.push((attachment, name)),
+                Err(problem) if may_be_saved(problem) => {}
                 _ => {
                     _ = self.peer.destroy_attachment(dossier, &attachment).await;
                     outcome.leave_out(name, TAKEN);
