@@ -353,9 +353,16 @@ impl Job<'_> {
         let mut outcome = Ok(());
         for (blob, attachment) in named.into_iter().filter(|it| due.contains(&it.0.to_string())) {
             let segments = encoded_segments(self.service.peer.clone(), id, [(blob, attachment)]);
-            let (file, count) = self
-                .write_file(written, Some(blob.to_string()), &[], None, segments.err_into())
-                .await?;
+            let writing =
+                self.write_file(written, Some(blob.to_string()), &[], None, segments.err_into());
+            // The folder may have room for the rest, or refuse only a file of this size.
+            let (file, count) = match writing.await {
+                Ok(done) => done,
+                Err(problem) => {
+                    outcome = outcome.and(Err(problem));
+                    continue;
+                }
+            };
             let spare = |file: Kept| Spare {
                 name: file.name,
                 blob: Some(blob.to_string()),
