@@ -59,4 +59,4 @@ extent of evidence. A second took 37 minutes beside the outside check, and faile
 - Backspace can erase a cell's boundary in a suggested row. An outdated suggestion goes to Word as a comment, and would come back as a new one.
 - Attaching a folder again does not bring back its missing bytes. One oversized exhibit may block a dossier's later ones in the backup.
 - `grant` and `move` accept a struck key with no warning. A newcomer's newcomer gets no permit at a locker.
-- [A fix for `restored_home_waits_again_after_a_crash`](restored-anchor.patch) is written, and has never been built.
+- A fix for `restored_home_waits_again_after_a_crash` was written, and not built. [It is in now](bugs/restored_home_waits_again_after_a_crash.md).

@@ -6,8 +6,6 @@ With CONTROL=1 it is stopped cleanly.
 Promise: a restored home sends again once it has heard enough.
 Right result: it is not waiting when it starts again.
 
-Fails with: waits for colleagues all over again
-Known issue: A restored home that waits twice
 """
 import time
 

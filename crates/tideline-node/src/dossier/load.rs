@@ -117,7 +117,8 @@ impl OpenDossier {
             room_review: None,
             // The anchor of an earlier version names no inventory.
             is_anchor_due: provenance != Provenance::Original || records.anchored_serial() == 0,
-            urgent_anchor: (!was_anchored).then_some(0),
+            // Until a copy has its own, each crash would have it taken for a restored one again.
+            urgent_anchor: (!was_anchored || provenance == Provenance::Copied).then_some(0),
             damage_records,
             set_aside,
             mailboxes: Mailboxes::default(),
