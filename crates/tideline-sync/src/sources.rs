@@ -14,6 +14,7 @@ impl<D: Disk> Replica<D> {
         self.clear_senders(now);
         self.review_tree(now);
         self.sessions.values_mut().for_each(|session| session.watch_offers(&mut self.load, now));
+        self.sound_parent(now);
         self.fetch_overdue(now);
         // Only asking for everything can complete a copy, or end a sync. An outsider offers nothing
         // unasked.

@@ -11,6 +11,10 @@
 //! the fewest such *laggards* is taken, however much longer. That leaves each a leaf, and a leaf who is behind *rests*: it is
 //! pushed one pack in place of several. A root who is behind owns up to that to all its partners but one, its *deputy*.
 //!
+//! Each move costs copies, and can set off others. Worse, a partner who seems to have a better way may be a descendant
+//! who has yet to hear of ours, and taking it cuts off a ring. So such a move, and on an overloaded machine any
+//! that is not forced, is made only once it has seemed better for a while.
+//!
 //! Nobody checks what a partner says of its place. A lie can cost only the waits before such pulls.
 
 use std::collections::BTreeMap;
@@ -40,6 +44,8 @@ pub(crate) struct Tree {
     /// When a few quick moves may be made again.
     rested_at: Millis,
     is_review_owed: bool,
+    /// When to take a parent who has seemed better all along than the one that can be taken at once.
+    tempted_until: Option<Millis>,
     /// The latest place of each partner who is restless, and when that is to be believed.
     unheeded: BTreeMap<Key, (Place, Millis)>,
 }
@@ -64,6 +70,10 @@ impl Tree {
         *self.spot.insert(best)
     }
 
+    pub fn parent(&self) -> Option<Key> {
+        self.spot?.parent
+    }
+
     /// A partner's session has ended, or has been replaced.
     pub fn forget(&mut self, peer: Key) {
         self.unheeded.remove(&peer);
@@ -79,7 +89,7 @@ impl<D: Disk> Replica<D> {
             return;
         }
         self.heed_places(now);
-        let best = match self.best_parent(now) {
+        let best = match self.next_parent(now) {
             Some((key, Place { root, hops, laggards, .. })) => {
                 Spot { parent: Some(key), root, hops: hops + 1, laggards }
             }
@@ -109,7 +119,8 @@ impl<D: Disk> Replica<D> {
     /// When a review that has been put off is due.
     pub(crate) fn next_tree_review(&self, now: Millis) -> Option<Millis> {
         let restless = self.tree.unheeded.values().map(|&(_, due)| due).filter(|&due| due > now);
-        restless.chain(self.tree.is_review_owed.then_some(self.tree.rests_until)).min()
+        let owed = self.tree.is_review_owed.then_some(self.tree.rests_until);
+        restless.chain(owed).chain(self.tree.tempted_until.filter(|&due| due > now)).min()
     }
 
     /// Takes a partner's word on its place. One that is restless is taken to have none, for a while.
@@ -144,6 +155,17 @@ impl<D: Disk> Replica<D> {
         }
     }
 
+    /// An overloaded machine gives the tree seconds to bring what is on offer, which is for a parent who is late.
+    /// One who has gone need not be waited for, but a child that only listens would not notice.
+    pub(crate) fn sound_parent(&mut self, now: Millis) {
+        if self.load.slack > 0
+            && self.sessions.values().any(|it| it.fetch.is_left_to_tree())
+            && let Some(parent) = self.tree.parent().and_then(|it| self.sessions.get_mut(&it))
+        {
+            parent.sound(now);
+        }
+    }
+
     /// The tree has failed to bring something that has been on offer `since` then. If our parent has
     /// relayed nothing else either, it is gone or withholding, or has lost its own way to the root.
     /// Even if it has, others probably lack this too, and are offered it without waiting for their turns.
@@ -171,7 +193,20 @@ impl<D: Disk> Replica<D> {
     }
 
     /// There is none if our own key is the lowest that is in reach.
-    fn best_parent(&self, now: Millis) -> Option<(Key, Place)> {
+    fn next_parent(&mut self, now: Millis) -> Option<(Key, Place)> {
+        let tempted_until = self.tree.tempted_until.take();
+        let [best, safe] = self.best_and_safe_parents(now)?;
+        let wait = limits::TEMPTATION + self.load.slack * limits::TEMPTATION_SLACKS;
+        let due = tempted_until.unwrap_or(now + wait);
+        if best == safe || due <= now && self.tree.rests_until <= now {
+            return Some(best);
+        }
+        self.tree.tempted_until = Some(due.max(self.tree.rests_until));
+        Some(safe)
+    }
+
+    /// The best parent, and the best that need not be thought over.
+    fn best_and_safe_parents(&self, now: Millis) -> Option<[(Key, Place); 2]> {
         let placed = || self.sessions.values().filter_map(|it| Some((it, it.their_place()?)));
         let nearest = placed().map(|(session, _)| session.round_trip).min()?;
         let local = self.local(now);
@@ -187,6 +222,15 @@ impl<D: Disk> Replica<D> {
         let rank = |(session, place): &(&Session, Place)| {
             (place.root, place.laggards, place.hops, !session.is_parent(), session.round_trip)
         };
-        placed().filter(is_fit).min_by_key(rank).map(|(session, place)| (session.peer, place))
+        let fit = Vec::from_iter(placed().filter(is_fit));
+        let hops = self.tree.spot.map_or(u8::MAX, |it| it.hops);
+        let caution = |it @ (session, place): &(&Session, Place)| {
+            let stays = session.is_parent() && place.hops < hops && self.load.slack > 0;
+            let may_descend_from_us = place.hops > hops && !session.is_parent();
+            (place.root, !stays, may_descend_from_us, rank(it))
+        };
+        let (best, safe) =
+            (fit.iter().copied().min_by_key(rank)?, fit.iter().copied().min_by_key(caution)?);
+        Some([best, safe].map(|(session, place)| (session.peer, place)))
     }
 }

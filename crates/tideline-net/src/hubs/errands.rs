@@ -166,7 +166,7 @@ impl Errands {
         if is_next && fits {
             progress.send_modify(|it| {
                 it.is_noticed = true;
-                it.reply.extend(bytes);
+                it.reply.extend_from_slice(&bytes);
             });
         }
         if let Some(ending) = if is_next && fits { ending } else { Some(Err(Unserved::Broken)) } {

@@ -327,3 +327,93 @@ fn those_who_are_behind_relay_nothing_and_are_pushed_seldom_even_the_root() -> R
     assert!(office.converge(&[&["ann"], &laggards[..]].concat(), 500)?.is_some());
     Ok(())
 }
+
+/// Has these people type in turn, so many times and so far apart.
+fn keep_typing(office: &mut Office, names: &[&str], edits: usize, gap: Millis) -> Result<()> {
+    (0..edits).try_for_each(|edit| {
+        office.insert(names[edit * 13 % names.len()], Some(0), "x")?;
+        office.fleet.run(gap)
+    })
+}
+
+fn duplicates(office: &Office) -> u64 {
+    let replicas = office.fleet.laptops().values().map(|laptop| &laptop.replica);
+    let sessions = replicas.flat_map(|it| it.peers().filter_map(|peer| it.progress(peer)));
+    sessions.map(|progress| progress.duplicates).sum()
+}
+
+#[test]
+fn a_removal_in_a_busy_dossier_does_not_bring_its_past_from_every_partner() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    office.connect("ann", names[0])?;
+    office.fleet.run(2000)?;
+    overload(&mut office, &names)?;
+    keep_typing(&mut office, &names[2..], 100, 50)?;
+    let before = duplicates(&office);
+    office.remove("ann", names[1])?;
+    assert!(office.converge(&[&["ann"], &names[2..]].concat(), 2000)?.is_some());
+    office.fleet.run(3000)?;
+    let copies = duplicates(&office) - before;
+    assert!(copies < 50 * PEERS as u64, "{copies}");
+    Ok(())
+}
+
+#[test]
+fn a_third_who_withhold_do_not_delay_a_removal_in_a_busy_dossier() -> Result<()> {
+    let (mut office, mut names) = crowd()?;
+    names[PEERS / 2..][..4].iter().try_for_each(|name| office.connect("ann", name))?;
+    office.fleet.run(2000)?;
+    overload(&mut office, &names)?;
+    keep_typing(&mut office, &names, 100, 50)?;
+    office.fleet.run(1000)?;
+    office.fleet.withholders.extend(names.drain(..PEERS / 3).map(key));
+    office.remove("ann", names[0])?;
+    assert!(office.converge(&[&["ann"], &names[1..]].concat(), 2000)?.is_some());
+    Ok(())
+}
+
+#[test]
+fn overloaded_peers_who_fall_behind_by_turns_do_not_keep_the_tree_moving() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    overload(&mut office, &names)?;
+    let record = office.record();
+    for turn in 0..10 {
+        for (nth, name) in names.iter().enumerate() {
+            let now = office.fleet.now;
+            let replica = &mut office.fleet.laptop(key(name))?.replica;
+            replica.set_behind((nth + turn) % 5 < 2);
+            replica.handle_timeout(now);
+        }
+        keep_typing(&mut office, &names, 20, 50)?;
+    }
+    assert!(office.converge(&names, 3000)?.is_some());
+    let places = count(&record, |it| matches!(it, Message::Place(_)));
+    assert!(places < 40 * PEERS, "{places}");
+    Ok(())
+}
+
+#[test]
+fn overloaded_peers_take_few_packs_and_an_edit_is_kept_back_only_once() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    overload(&mut office, &names)?;
+    let record = office.record();
+    keep_typing(&mut office, &names, 200, 50)?;
+    assert!(office.converge(&names, 1200)?.is_some());
+    let packs = count(&record, |it| matches!(it, Message::Pack { .. }));
+    assert!(packs < 45 * PEERS, "{packs}");
+    Ok(())
+}
+
+#[test]
+fn an_overloaded_child_that_only_listens_sounds_a_parent_who_has_stopped() -> Result<()> {
+    let (mut office, names) = crowd()?;
+    overload(&mut office, &names)?;
+    let record = office.record();
+    keep_typing(&mut office, &names, 40, 100)?;
+    let is_sounding = |it: &Message| matches!(it, Message::Got(names) if names.is_empty());
+    assert_eq!(count(&record, is_sounding), 0);
+    office.fleet.withholders.insert(key(names[0]));
+    keep_typing(&mut office, &names[1..], 120, 100)?;
+    assert!(record.borrow().iter().any(|(to, it)| *to == key(names[0]) && is_sounding(it)));
+    Ok(())
+}
