@@ -14,6 +14,7 @@ pub(crate) struct Known {
     lengths: BTreeMap<([u8; 4], Log), u32>,
     /// The permission operations that are not grants.
     removals: BTreeSet<OpId>,
+    is_everything: bool,
 }
 
 impl Known {
@@ -26,12 +27,19 @@ impl Known {
         Self {
             lengths: graph.branches().map(length).collect(),
             removals: removals.map(|it| ledger.id(it)).collect(),
+            is_everything: false,
         }
+    }
+
+    /// That of a reader who wants only the labels.
+    pub fn everything() -> Self {
+        Self { is_everything: true, ..Self::default() }
     }
 
     /// Whether the body under a label is probably all here.
     pub fn has_body_of(&self, label: &Label) -> bool {
         match label {
+            _ if self.is_everything => true,
             Label::Pack { ends, .. } => ends.iter().all(|end| {
                 self.lengths.get(&(end.author, end.log)).is_some_and(|it| end.seq < *it)
             }),

@@ -84,7 +84,7 @@ pub(crate) const RESERVED_FROM_LOST_WORK_BYTES: u64 = QUOTA_BYTES / 4 * 3;
 /// The most, by size, of what nobody may need, such as someone else's excluded work, that is posted with what is needed.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
 /// A dossier with more members than this is a crowd, in which [chores](crate::duty) are shared out.
-pub(crate) const FEW_MEMBERS: usize = 8;
+pub const FEW_MEMBERS: usize = 8;
 /// In a crowd, more than this of others' work, by size, is a backlog, which only one member posts.
 pub(crate) const BACKLOG_SIZE: u64 = 64 * KIB as u64;
 /// The work of the pack with which she begins. Others may begin at the same moment, so it is a few kilobytes.
@@ -93,6 +93,8 @@ pub(crate) const CLAIM_WORK: u64 = 64 * KIB as u64;
 pub const CARRIER_SILENCE_S: u32 = 90;
 /// or for this long in all.
 pub(crate) const CARRIER_BELIEVED_S: u32 = 900;
+/// An author in company looks this often whether she is done, since every other author is looking too.
+pub(crate) const CARRIER_PAUSE_S: u32 = 20;
 /// A history of more than this size is [kept in mind](crate::shelf) for the next newcomer,
 pub(crate) const SHELVED_SIZE: u64 = 256 * KIB as u64;
 /// in at most this many parts,

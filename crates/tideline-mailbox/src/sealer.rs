@@ -396,6 +396,12 @@ impl Sealer {
         self.open(reply)
     }
 
+    /// The same, but checks no body.
+    pub fn open_labels_for(mut self, bookmark: &Bookmark, reply: Reply) -> Opened {
+        self.known = Known::everything();
+        self.open_for(bookmark, reply)
+    }
+
     /// Opens the reply to the last request. Whatever is wrong with one parcel spoils no other.
     pub fn open(&mut self, reply: Reply) -> Opened {
         Opened(match reply {

@@ -7,15 +7,20 @@
 //! since she may be a member after all. But she may be told nothing. So while the user's removal of an admin, who may
 //! have removed her too, is not at the hub, she trusts neither alarm nor word.
 
+use std::collections::BTreeSet;
+
 use tideline_core::{OpId, Role};
-use tideline_sync::{Disk, Millis, Replica};
+use tideline_sync::{Access, Disk, Millis, Replica};
 
 use crate::{
     Bookmark, Draft, Mailbox, Opened,
+    announcing::Announcements,
     collecting::Collector,
     known::Known,
+    label::Label,
     limits,
-    sealer::{Body, Contents, Drafted, Received},
+    mailbox::colleagues,
+    sealer::{Body, Contents, Drafted, Received, Unsealed},
     visit::fill_in,
     wire::{Audience, Collect, Cursor, Reply, Request, poster_hint},
 };
@@ -53,6 +58,35 @@ impl Bookmark {
     /// Whether that reply has nothing for the dossier to take.
     pub fn rules_out_word(&self, reply: &Reply) -> bool {
         !matches!(reply, Reply::Page(page) if page.alarm != self.alarm)
+    }
+}
+
+impl Mailbox {
+    /// Whether the [labels](crate::Sealer::open_labels_for) in the reply to what was `asked` show that every removal
+    /// which is waiting has been applied here, and that a member has left word of the latest for all. Nothing changes.
+    pub fn is_old_word<D: Disk>(
+        &mut self,
+        replica: &mut Replica<D>,
+        asked: Bookmark,
+        reply: Opened,
+        now: Millis,
+    ) -> bool {
+        let Contents::Page(_, _, parcels) = &reply.0 else { return false };
+        let latest = BTreeSet::from_iter(Announcements::of(replica).latest());
+        let tells_all = |parcel: &Received| match &parcel.contents {
+            Some(Unsealed { label: Label::Notices { removals, .. }, audience, .. }) => {
+                BTreeSet::from_iter(removals.iter().copied()) == latest
+                    && replica.access(parcel.poster) == Access::Member
+                    && colleagues(replica).all(|key| audience.position(key).is_some())
+            }
+            _ => false,
+        };
+        latest.iter().all(|&id| replica.dossier().graph().ledger().find(id).is_some())
+            && parcels.iter().rev().any(tells_all)
+            && matches!(
+                Inquiry::new(asked).advance(self, replica, Some(reply), now),
+                Finding::Heard
+            )
     }
 }
 

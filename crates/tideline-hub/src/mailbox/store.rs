@@ -475,10 +475,12 @@ fn leave(
     if !request.is_adding() || !listing::knows_cursor(database, *mailbox, collect)? {
         return Ok(Ok(nothing));
     }
-    if collect.yields
-        && !is_urgent
-        && listing::is_forestalled(database, *mailbox, collect, parcels)?
-    {
+    let is_forestalled = || match is_urgent {
+        true => alarms::hearing(database, *mailbox, caller.key, collect.known_audience)
+            .map(|it| collect.known_alarm.is_some_and(|known| known != it.alarm)),
+        false => listing::is_forestalled(database, *mailbox, collect, parcels),
+    };
+    if collect.yields && is_forestalled()? {
         return Ok(Ok(Written { has_yielded: true, ..nothing }));
     }
     let urgency = match is_urgent {

@@ -67,7 +67,7 @@ pub struct Collect {
     /// Otherwise none, and the page has more.
     pub is_all_or_none: bool,
     /// Whether the post that comes with this is of work which colleagues may be leaving too. It is then not stored
-    /// if those `posters` have left half as many bytes after the cursor.
+    /// if those `posters` have left half as many bytes after the cursor, or if it is urgent and the alarm has changed.
     pub yields: bool,
     /// The places, in the post that comes with this, of the notices for those whom the caller takes for removed. They
     /// may be members after all, so those parcels raise their alarms and are listed as urgent. They get no shelter.

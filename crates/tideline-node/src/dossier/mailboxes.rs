@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use tideline_core::{Key, Op, Role, graph::Cut};
 use tideline_mailbox::{
-    Backlog, Finding, Forerunners, Inquiry, Mailbox, Opened, Reach, Receipt, Shortfall, Step,
-    Uncollected, Visit, VisitError,
+    Backlog, Bookmark, Finding, Forerunners, Inquiry, Mailbox, Opened, Reach, Receipt, Shortfall,
+    Step, Uncollected, Visit, VisitError,
 };
 use tideline_net::Hub;
 use tideline_store::{Error, Found, Record, Records, record};
@@ -274,6 +274,12 @@ impl OpenDossier {
         self.publish();
         self.keep_notices();
         finding
+    }
+
+    /// Whether the answer to a [question](Bookmark::ask_for_all_word) has word of the removals that are known here, and of no other.
+    pub(crate) fn is_old_word(&mut self, hub: Key, asked: Bookmark, reply: Opened) -> bool {
+        let mailbox = self.mailboxes.get(hub, &self.records(), &self.replica);
+        mailbox.is_old_word(&mut self.replica, asked, reply, self.peer.now())
     }
 
     /// Spares the first visit to a hub its doubt, if no drop can have been missed: the user has listed it,

@@ -22,6 +22,11 @@ impl Company {
         self.partners >= limits::MAIL_COMPANY
     }
 
+    /// Whether the user is in company in a crowd, where all would read the same page for each removal.
+    fn is_crowd(self) -> bool {
+        self.is_enough() && self.members as usize > tideline_mailbox::limits::FEW_MEMBERS
+    }
+
     /// Whether so many are connected that someone who goes may leave the chores to them.
     pub(super) fn will_remain(self) -> bool {
         self.partners > 2 * limits::MAIL_COMPANY
@@ -68,6 +73,8 @@ pub(super) struct Pace {
     deferred: Option<Instant>,
     /// Since when a removal may have been waiting at the hub.
     alarmed: Option<Instant>,
+    /// Whether the hub must be told of a new admin, which takes a visit.
+    has_new_admin: bool,
     /// Since when there has been a removal that its author may be unable to post.
     removed: Option<Instant>,
     /// When a change of permissions last became known.
@@ -91,6 +98,11 @@ impl Pace {
         self.alarmed.get_or_insert(now);
     }
 
+    pub fn note_new_admin(&mut self, now: Instant) {
+        self.note_alarm(now);
+        self.has_new_admin = true;
+    }
+
     pub fn note_removal(&mut self, now: Instant) {
         self.removed.get_or_insert(now);
     }
@@ -101,7 +113,7 @@ impl Pace {
 
     /// Notes that a visit begins. Its outcome says what it has left undone.
     pub fn note_visit(&mut self, duty: Duty) {
-        (self.typed, self.alarmed) = (None, None);
+        (self.typed, self.alarmed, self.has_new_admin) = (None, None, false);
         if duty > Duty::Own {
             (self.relayed, self.deferred, self.removed) = (None, None, None);
         }
@@ -122,6 +134,27 @@ impl Pace {
         self.removed.take_if(|at| *at < began);
         self.note_relayed(now);
         self.deferred = None;
+    }
+
+    /// Says whether all that is due by `now` is to answer an alarm, for which [word](super::word::is_old_news)
+    /// may do. If so, that is taken to begin.
+    pub fn begin_word(&mut self, company: Company, now: Instant) -> bool {
+        let rest = Self { alarmed: None, ..*self };
+        let is_enough = company.is_crowd()
+            && !self.has_new_admin
+            && self.alarmed.is_some()
+            && rest.next_visit(company).is_none_or(|(at, _)| at > now);
+        if is_enough {
+            *self = rest;
+        }
+        is_enough
+    }
+
+    /// Notes that the hub has word of every removal that was known when the question `began`, and of no other.
+    /// Whether that serves everyone is for a volunteer to see.
+    pub fn note_old_news(&mut self, began: Instant, now: Instant) {
+        self.removed.take_if(|at| *at < began);
+        self.note_deferred(now);
     }
 
     pub fn has_typing(self) -> bool {
@@ -207,6 +240,22 @@ mod tests {
             pace.note_alarm(now);
             assert_eq!(pace.next_visit(CROWD), Some((now + Duration::from_secs(1), Duty::Own)));
         }
+    }
+
+    #[test]
+    fn word_answers_a_crowds_alarm_and_leaves_the_users_typing_its_own_time() {
+        let (mut pace, now) = (Pace { turn: 1.0, ..Pace::default() }, Instant::now());
+        let later = now + limits::MAIL_LONGEST_ALARM_SPREAD;
+        pace.note_typing(now);
+        pace.note_removal(now);
+        pace.note_alarm(now);
+        assert!(!pace.begin_word(Company { members: 8, ..CROWD }, later));
+        assert!(!pace.begin_word(Company { partners: 1, ..CROWD }, later));
+        assert!(pace.begin_word(CROWD, later));
+        pace.note_old_news(later, later);
+        assert_eq!(pace.next_visit(CROWD), Some((now + limits::MAIL_LONGEST_QUIET, Duty::Own)));
+        pace.note_new_admin(now);
+        assert!(!pace.begin_word(CROWD, later));
     }
 
     #[test]

@@ -59,6 +59,23 @@ pub(super) async fn keep_asking(peer: &Peer, route: &Route, since: Instant) {
     }
 }
 
+/// Whether the hub has word of just the removals that are known here. A visit would read every label since the last, and
+/// post the user's typing under a new key, and a whole crowd would do so in the same second.
+pub(super) async fn is_old_news(peer: &Peer, route: &Route) -> bool {
+    let asking = async {
+        let (id, hub) = (route.dossier, route.hub_key);
+        let (worker, bookmark) = (peer.open_worker(id)?, route.read_bookmark(peer)?);
+        let reply = route.ask_for_word(peer, &bookmark.ask_for_all_word(id)).await.ok()?;
+        let _room = route.client.word_room.try_acquire_many(reply.encode().len() as u32).ok()?;
+        let (sealer, asked) = (route.spare_sealer.twin(), bookmark.clone());
+        let opened = spawn_blocking(move || sealer.open_labels_for(&asked, reply)).await.ok()?;
+        on_thread(&worker, move |open| open.is_old_word(hub, bookmark, opened)).await.ok()
+    };
+    let is_old = asking.await == Some(true);
+    tracing::debug!(dossier = %route.short_name(), is_old, "an alarm has been looked into");
+    is_old
+}
+
 /// Follows up the first `reply` to a question that `began` then, and opens the gate if no removal can be left. It
 /// gives `None` if it is cut short.
 async fn inquire(

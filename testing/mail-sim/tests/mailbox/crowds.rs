@@ -1,10 +1,12 @@
 //! What any member could post is posted by one, and each reads only what she lacks.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tideline_core::{Op, Role};
 use tideline_hub::Store;
-use tideline_mail_sim::{Office, key};
-use tideline_mailbox::{Duty, Mailbox, Outcome, Visit, limits::CARRIER_SILENCE_S};
+use tideline_mail_sim::{Office, key, seed};
+use tideline_mailbox::{
+    Duty, Mailbox, Outcome, Reply, Sealer, Step, Visit, limits::CARRIER_SILENCE_S,
+};
 
 use crate::noise;
 
@@ -176,5 +178,59 @@ fn removing_an_author_costs_a_post_of_only_what_followed_his_first() -> Result<(
     assert!(
         office.text("lee").starts_with("Ben's. Cy's. ") && office.text("lee") == office.text("ann")
     );
+    Ok(())
+}
+
+/// Has a volunteer make a visit, just before whose first post another makes a whole one. Says how many parcels she added.
+fn parcels_when_forestalled(office: &mut Office, name: &str, rival: &str) -> Result<u32> {
+    let (mut trip, mut sealer) =
+        (Visit::new(Duty::Chores), Sealer::new(seed(name), office.dossier));
+    let (mut rivals_last, mut last) = (None, 0);
+    loop {
+        let (now_s, person) = (office.now_s, office.person(name)?);
+        match trip.poll(&mut person.mailbox, &mut person.laptop.replica, 0, now_s)? {
+            Step::Over(_) => return Ok(last - rivals_last.context("she posted nothing")?),
+            Step::Send(draft) => {
+                let request = sealer.seal(draft, &[0; 32]);
+                if request.is_adding() && rivals_last.is_none() {
+                    visit(office, rival, Duty::Chores)?;
+                    rivals_last = Some(office.hub.last_serial());
+                }
+                let reply = office.hub.ask(key(name), &request, now_s);
+                if let Reply::Page(page) = &reply {
+                    last = page.cursor.serial;
+                }
+                trip.handle(&mut office.person(name)?.mailbox, sealer.open(reply))?;
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn of_two_volunteers_who_leave_a_colleagues_removal_at_once_the_second_adds_nothing() -> Result<()>
+{
+    let mut office = Office::of_editors(&EDITORS)?;
+    office.visits(&[&["ann"], &EDITORS[..]].concat())?;
+    office.remove("ann", "lee")?;
+    ["ben", "cy"].iter().try_for_each(|name| office.hand_over("ann", name))?;
+    assert_eq!(parcels_when_forestalled(&mut office, "ben", "cy")?, 0);
+    office.visits(&["dee"])?;
+    assert!(!office.serves("dee", "lee"));
+    Ok(())
+}
+
+#[test]
+fn an_author_in_company_seldom_looks_whether_a_backlog_has_been_carried() -> Result<()> {
+    let mut office = crowd_at_a_new_hub(500_000)?;
+    office.make("ben", Visit::new(Duty::Chores), 1)?;
+    visit(&mut office, "cy", Duty::Own)?;
+    let fresh = office.people["cy"].laptop.dossier().graph().end();
+    office.write("cy", "More. ")?;
+    let outcomes = [
+        visit(&mut office, "cy", Duty::Own)?,
+        visit_in_company(&mut office, "cy", Duty::Own, fresh)?,
+    ];
+    assert_eq!(outcomes, [Outcome::Paused(3), Outcome::Paused(20)]);
     Ok(())
 }

@@ -315,3 +315,35 @@ fn play_disputes(seed: u64) -> Result<()> {
     }
     Ok(())
 }
+
+/// Whether someone who answers an alarm by word alone may leave it at that.
+fn is_old_word(office: &mut Office, name: &str) -> Result<bool> {
+    let (dossier, person) = (office.dossier, &office.people[name]);
+    let saved = Bookmark::decode(&person.mailbox.encode(&person.laptop.replica));
+    let saved = saved.context("there is no bookmark")?;
+    let reply = office.hub.ask(key(name), &saved.ask_for_all_word(dossier), office.now_s);
+    let opened = Sealer::new(seed(name), dossier).open_labels_for(&saved, reply);
+    let person = office.person(name)?;
+    Ok(person.mailbox.is_old_word(&mut person.laptop.replica, saved, opened, 0))
+}
+
+#[test]
+fn word_is_old_only_if_the_hub_and_the_laptop_have_the_same_removals() -> Result<()> {
+    let mut office = Office::of_editors(&["ben", "mal", "oz"])?;
+    office.visits(&["ann", "ben"])?;
+    office.remove("ann", "mal")?;
+    office.visits(&["ann"])?;
+    assert!(!is_old_word(&mut office, "ben")?);
+    office.hand_over("ann", "ben")?;
+    assert!(is_old_word(&mut office, "ben")?);
+
+    office.remove("ann", "oz")?;
+    office.visits(&["ann"])?;
+    assert!(!is_old_word(&mut office, "ben")?, "the hub has a removal that he lacks");
+    office.hand_over("ann", "ben")?;
+    assert!(is_old_word(&mut office, "ben")?);
+    office.invite("ann", "cy", Role::Admin)?;
+    office.hand_over("ann", "ben")?;
+    assert!(!is_old_word(&mut office, "ben")?, "he has word that the hub lacks");
+    Ok(())
+}
