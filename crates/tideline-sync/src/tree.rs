@@ -44,8 +44,8 @@ pub(crate) struct Tree {
     /// When a few quick moves may be made again.
     rested_at: Millis,
     is_review_owed: bool,
-    /// When to take a parent who has seemed better all along than the one that can be taken at once.
-    tempted_until: Option<Millis>,
+    /// Since when some parent has seemed better than the one that can be taken at once, and when to take it.
+    temptation: Option<(Millis, Millis)>,
     /// The latest place of each partner who is restless, and when that is to be believed.
     unheeded: BTreeMap<Key, (Place, Millis)>,
 }
@@ -120,7 +120,8 @@ impl<D: Disk> Replica<D> {
     pub(crate) fn next_tree_review(&self, now: Millis) -> Option<Millis> {
         let restless = self.tree.unheeded.values().map(|&(_, due)| due).filter(|&due| due > now);
         let owed = self.tree.is_review_owed.then_some(self.tree.rests_until);
-        restless.chain(owed).chain(self.tree.tempted_until.filter(|&due| due > now)).min()
+        let tempted = self.tree.temptation.map(|(_, due)| due).filter(|&due| due > now);
+        restless.chain(owed).chain(tempted).min()
     }
 
     /// Takes a partner's word on its place. One that is restless is taken to have none, for a while.
@@ -194,14 +195,17 @@ impl<D: Disk> Replica<D> {
 
     /// There is none if our own key is the lowest that is in reach.
     fn next_parent(&mut self, now: Millis) -> Option<(Key, Place)> {
-        let tempted_until = self.tree.tempted_until.take();
+        let since = self.tree.temptation.take().map_or(now, |(since, _)| since);
         let [best, safe] = self.best_and_safe_parents(now)?;
-        let wait = limits::TEMPTATION + self.load.slack * limits::TEMPTATION_SLACKS;
-        let due = tempted_until.unwrap_or(now + wait);
-        if best == safe || due <= now && self.tree.rests_until <= now {
+        let slack = match best.1.laggards < safe.1.laggards && !self.load.is_behind {
+            true => self.load.slack / limits::ESCAPES_A_SLACK,
+            false => self.load.slack * limits::TEMPTATION_SLACKS,
+        };
+        let due = (since + limits::TEMPTATION + slack).max(self.tree.rests_until);
+        if best == safe || due <= now {
             return Some(best);
         }
-        self.tree.tempted_until = Some(due.max(self.tree.rests_until));
+        self.tree.temptation = Some((since, due));
         Some(safe)
     }
 

@@ -388,7 +388,7 @@ fn overloaded_peers_who_fall_behind_by_turns_do_not_keep_the_tree_moving() -> Re
     }
     assert!(office.converge(&names, 3000)?.is_some());
     let places = count(&record, |it| matches!(it, Message::Place(_)));
-    assert!(places < 40 * PEERS, "{places}");
+    assert!(places < 50 * PEERS, "{places}");
     Ok(())
 }
 
@@ -415,5 +415,25 @@ fn an_overloaded_child_that_only_listens_sounds_a_parent_who_has_stopped() -> Re
     office.fleet.withholders.insert(key(names[0]));
     keep_typing(&mut office, &names[1..], 120, 100)?;
     assert!(record.borrow().iter().any(|(to, it)| *to == key(names[0]) && is_sounding(it)));
+    Ok(())
+}
+
+#[test]
+fn packs_do_not_pile_up_before_a_resting_peer_that_is_slow_to_answer() -> Result<()> {
+    let mut office = Office::of_editors(&["bob", "cy"])?;
+    let mut names = ["ann", "bob", "cy"];
+    names.sort_by_key(|name| key(name));
+    let [root, _, slow] = names;
+    let link = Link { delay: 1200, ..Link::OFFICE };
+    office.fleet.connect(key(slow), key(root), Opening::Requested, link)?;
+    office.fleet.laptop(key(slow))?.replica.set_behind(true);
+    // So slow a catch-up puts the parent in doubt for a while.
+    office.fleet.run(40_000)?;
+    keep_typing(&mut office, &[root], 1, 10_000)?;
+    let record = office.record();
+    keep_typing(&mut office, &[root], 240, 100)?;
+    assert!(office.converge(&[root, slow], 4000)?.is_some());
+    let packs = count(&record, |it| matches!(it, Message::Pack { .. }));
+    assert!(packs <= 15, "{packs}");
     Ok(())
 }
