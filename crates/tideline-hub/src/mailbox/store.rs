@@ -497,7 +497,9 @@ fn pushes(database: &Connection, request: &Request, done: &Done) -> Pushes {
     let Request::Exchange { mailbox, is_urgent: true, .. } = request else { return Vec::new() };
     let is_stored = match done {
         Done::Written(written) => written.is_stored,
-        Done::Answered(Reply::Page(page)) => request.is_adding() && !page.is_restart,
+        Done::Answered(Reply::Page(page)) => {
+            request.is_adding() && !page.is_restart && !page.has_yielded
+        }
         Done::Answered(_) => false,
     };
     let raised = is_stored.then(|| alarms::just_raised(database, *mailbox).ok());
