@@ -113,6 +113,19 @@ pub async fn accept_loss(
     dossier: &str,
     AcceptLoss { readmit, half_copy }: AcceptLoss,
 ) -> Result<Damage, Problem> {
+    if !readmit && !half_copy && !service.affairs.losses().is_empty() {
+        // The dossier's own losses come first, since those are what the user has been shown.
+        let if_sound = |desk: &mut Desk| {
+            let is_sound = Damage::of(desk.open).is_none()
+                && desk.open.lacks()(desk.dossier()).awaited.is_empty();
+            Ok(is_sound.then(|| {
+                receipt(desk, "This computer goes on without the records that its disk has lost.")
+            }))
+        };
+        if let Some(receipt) = service.with(dossier, if_sound).await? {
+            return service.affairs.accept_losses().await.map(|()| receipt);
+        }
+    }
     let accept = move |desk: &mut Desk| {
         if half_copy {
             return accept_half_copy(desk);

@@ -3,20 +3,25 @@
 use std::{
     fmt::Display,
     str::FromStr,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
-use tideline_store::{Home, Record, Records};
+use tideline_store::{Found, Home, Record, Records, record};
 use tokio::sync::{Mutex, watch};
 
 use crate::Problem;
 
-/// A record, which is read when it is first wanted. One that is absent or damaged has the default value.
+/// A record, which is read when it is first wanted. If the disk loses it after that, the next change puts it back.
+/// One that was lost before has the default value, and [is lost](Kept::is_lost) until the user accepts that.
 pub(crate) struct Kept<T> {
     records: Records,
     record: Record<'static>,
     value: OnceLock<watch::Sender<Arc<T>>>,
+    is_lost: Arc<AtomicBool>,
     /// Told of each change.
     changes: watch::Sender<()>,
     /// Held from reading the record until writing it.
@@ -32,6 +37,7 @@ where
             records: home.records(),
             record,
             value: OnceLock::new(),
+            is_lost: Arc::default(),
             changes: changes.clone(),
             turn: Arc::default(),
         }
@@ -41,6 +47,24 @@ where
         self.value().borrow().clone()
     }
 
+    /// Whether it once had a value that nothing has now.
+    pub fn is_lost(&self) -> bool {
+        self.value();
+        self.is_lost.load(Ordering::Relaxed)
+    }
+
+    /// Goes on without that value.
+    pub async fn accept_loss(&self) -> Result<(), Problem> {
+        if self.is_lost() {
+            self.revise(|_| ()).await?;
+            let (records, name) = (self.records.clone(), self.record.to_string());
+            let forget = move || records.remove(record::LOST.of(&name));
+            tokio::task::spawn_blocking(forget).await.map_err(Problem::unexpected)??;
+            self.is_lost.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// Changes it durably. Nothing sees the new value before that, and dropping this future does not stop it.
     pub async fn revise<R: Send + 'static>(
         &self,
@@ -48,15 +72,24 @@ where
     ) -> Result<R, Problem> {
         let turn = self.turn.clone().lock_owned().await;
         let (records, record, shown) = (self.records.clone(), self.record, self.value().clone());
-        let changes = self.changes.clone();
+        let (changes, is_lost) = (self.changes.clone(), self.is_lost.clone());
         let revise = move || {
             let _turn = turn;
             // What a disk failed to read once must not be taken for nothing, and overwritten.
-            let before: T = read(&records, record)?;
+            let (stored, name) = (find(&records, record)?, record.to_string());
+            let before = match &stored {
+                Found::Intact(bytes) => serde_json::from_slice(bytes).unwrap_or_default(),
+                _ => T::clone(&shown.borrow()),
+            };
             let mut after = before.clone();
             let outcome = change(&mut after);
-            if after != before {
+            if after != before || stored == Found::Damaged {
+                // Writing it covers up the loss.
+                if is_lost.load(Ordering::Relaxed) && stored == Found::Damaged {
+                    records.put(record::LOST.of(&name), &[])?;
+                }
                 write(&records, record, &after)?;
+                _ = witness(&records, record);
             }
             if **shown.borrow() != after {
                 shown.send_replace(Arc::new(after));
@@ -68,9 +101,35 @@ where
     }
 
     fn value(&self) -> &watch::Sender<Arc<T>> {
-        let load = || Arc::new(read(&self.records, self.record).unwrap_or_default());
-        self.value.get_or_init(|| watch::Sender::new(load()))
+        let load = || {
+            let (stored, name) = (find(&self.records, self.record), self.record.to_string());
+            let is_lost = matches!(stored, Ok(Found::Damaged))
+                || self.records.contains(record::LOST.of(&name)).unwrap_or(false);
+            self.is_lost.store(is_lost, Ordering::Relaxed);
+            match stored {
+                Ok(Found::Intact(bytes)) => serde_json::from_slice(&bytes).unwrap_or_default(),
+                _ => T::default(),
+            }
+        };
+        self.value.get_or_init(|| watch::Sender::new(Arc::new(load())))
     }
+}
+
+/// A record that has vanished counts as damaged.
+fn find(records: &Records, record: Record) -> Result<Found, Problem> {
+    Ok(match records.find(record)? {
+        Found::Absent if records.contains(record::KEPT.of(&record.to_string()))? => Found::Damaged,
+        found => found,
+    })
+}
+
+/// Notes that a record has been written.
+fn witness(records: &Records, record: Record) -> Result<(), Problem> {
+    let name = record.to_string();
+    if !records.contains(record::KEPT.of(&name))? {
+        records.put(record::KEPT.of(&name), &[])?;
+    }
+    Ok(())
 }
 
 /// The value of a record, for a home on which no peer is running.

@@ -2,7 +2,8 @@
 //!
 //! The keychain holds a random passphrase, and the home is sealed under that like any other. Two public
 //! records name the keychain's entry. Each sealing makes a new one, which one record names beforehand and the
-//! other only afterwards, so no crash locks the owner out. An entry is never changed or removed, since earlier
+//! other only afterwards, so no crash locks the owner out. A third is named after the entry, so that an earlier
+//! copy which is unpacked over the home does not overwrite it. An entry is never changed or removed, since earlier
 //! copies of the home need it. The keys that a home has replaced are sealed with it, so their homes have the
 //! same records. Every call here may block.
 
@@ -58,16 +59,20 @@ pub(crate) fn seal(home: &Home) -> Result<Rescue, Problem> {
         // The earlier name is never absent from both.
         record(home, earlier.as_ref().map_or(&name, |it| &it.name))?;
         home.public_records().put(ENTRY_RECORDS[1], &name)?;
+        home.public_records().put(record::SEALED_BY.of(&String::from_utf8_lossy(&name)), &[])?;
     }
     let rescue = home.seal(&passphrase)?;
     // The phrase must be shown whatever comes of this, and the next unlocking mends the home's own.
-    home.replaced_homes().iter().flatten().chain([home]).for_each(|it| _ = record(it, &name));
+    for home in home.replaced_homes().iter().flatten().chain([home]) {
+        _ = record(home, &name).and_then(|()| unmark_all_but(home, &name));
+    }
     Ok(rescue)
 }
 
 /// Stops using the keychain, once the home no longer needs its passphrase.
 pub fn forget(home: &Home) -> Result<(), Problem> {
     for home in home.replaced_homes()?.iter().chain([home]) {
+        unmark_all_but(home, &[])?;
         home.public_records().remove(record::KEYCHAIN)?;
     }
     Ok(())
@@ -95,6 +100,14 @@ fn record(home: &Home, name: &[u8]) -> Result<(), Error> {
     due.try_for_each(|record| records.put(record, name))
 }
 
+/// Removes the records that are named after other entries.
+fn unmark_all_but(home: &Home, name: &[u8]) -> Result<(), Error> {
+    let records = home.public_records();
+    let mut others =
+        records.suffixes(record::SEALED_BY)?.into_iter().filter(|it| it.as_bytes() != name);
+    others.try_for_each(|other| records.remove(record::SEALED_BY.of(&other)))
+}
+
 /// The names in the records. One that the disk cannot read counts as damaged, if the other is good.
 fn names(home: &Home) -> Result<Vec<Vec<u8>>, Error> {
     let mut names = match ENTRY_RECORDS.map(|record| home.public_records().get(record)) {
@@ -102,6 +115,10 @@ fn names(home: &Home) -> Result<Vec<Vec<u8>>, Error> {
         [first, second] => first?.into_iter().chain(second?).collect(),
     };
     names.dedup();
+    let marked = home.public_records().suffixes(record::SEALED_BY).unwrap_or_default();
+    let more =
+        Vec::from_iter(marked.into_iter().map(String::into_bytes).filter(|it| !names.contains(it)));
+    names.extend(more);
     Ok(names)
 }
 

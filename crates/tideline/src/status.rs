@@ -210,8 +210,10 @@ pub async fn status(
         Some(true) => Some(count_waiting(service, &id.to_string()).await?.value.passages),
         _ => None,
     };
+    let losses = service.affairs.losses();
     let describe = move || {
         let mut status = survey(&copy, &surveys, circumstances, detail, waiting);
+        status.caveats.extend(losses);
         status.alerts.extend(moves.iter().flat_map(|it| it.list(&copy)));
         status.alerts.extend(crate::permissions::struck_keys::alerts(&copy, me, &struck));
         Voice { view: &copy.now(), me }.deal(&mut status.alerts);

@@ -4,8 +4,6 @@ needs the newer entry, whose name the copy has written over. It asks for a passp
 Right: "A copy that is unpacked over a home that has been sealed since takes the latest passphrase", which the keychain holds.
 With CONTROL=1 she does not seal again.
 
-Fails with: the keychain no longer opens
-Known issue: A copy over a keychain's home
 """
 
 import shutil

@@ -58,6 +58,7 @@ impl Context {
     pub async fn accept_loss(&mut self, dossier: &str, readmit: bool, consent: Consent) -> Outcome {
         let status: Status = self.client.get(&within(dossier, "status?digest=false")).await?;
         let awaited = status.awaited.filter(|_| status.damage.is_none() && !readmit);
+        let is_undamaged = status.damage.is_none() && !readmit;
         if let Some(awaited) = &awaited {
             self.console.say([awaited.clone()])?;
             self.ask("Stop waiting for that?", "nothing was changed", consent).await?;
@@ -79,7 +80,7 @@ impl Context {
         let request = AcceptLoss { readmit, half_copy: false };
         let accepted: Damage = self.client.post(&path, &request).await?;
         self.console.report(&accepted, |_| {
-            if awaited.is_some() {
+            if is_undamaged {
                 return vec![accepted.message.clone()];
             }
             let folder = self.home.path().join("dossiers");

@@ -56,6 +56,14 @@ pub const IN_USE: Record = Record::cache("in-use-");
 /// If lost: they must be made again.
 pub const INVITATIONS: Record = Record::durable("invitations");
 
+/// By fact: nothing. That fact has been written, so its absence is a loss.
+/// If lost: the next write makes it again. Until then both copies could vanish unreported.
+pub const KEPT: Record = Record::durable("kept-");
+
+/// By fact: nothing. Both its copies were lost, and the user has not accepted that.
+/// If lost: it is made again, unless the fact has been written since.
+pub const LOST: Record = Record::durable("lost-");
+
 /// Nothing. A recovered key is recognized by it in a sealed home that holds no other record.
 /// If lost: the next unlocking makes it again.
 pub const KEY_CHECK: Record = Record::durable("key-check");
@@ -125,6 +133,10 @@ pub const EDITOR: Record = Record::fact("editor");
 /// The name under which the system's keychain holds the passphrase.
 /// If lost: it takes the recovery phrase.
 pub const KEYCHAIN: Record = Record::fact("keychain");
+
+/// By that name: nothing. Unpacking an earlier copy over the home overwrites [`KEYCHAIN`], and not this.
+/// If lost: after such an unpacking, it takes the recovery phrase.
+pub const SEALED_BY: Record = Record::durable("sealed-by-");
 
 // Those of the home and of each dossier alike.
 
@@ -376,6 +388,10 @@ pub const SUMMARY: Record = Record::cache("summary");
 /// The documents, comments and names of exhibits that count in a version, ready to be searched.
 /// If lost: the next search opens the dossier.
 pub const TEXTS: Record = Record::cache("texts");
+
+/// The comments and suggestions that the latest requests signed, by their tokens.
+/// If lost: a request whose answer was lost too is saved twice.
+pub const TOKENS: Record = Record::durable("tokens");
 
 /// How many passages wait among the work that is set aside, or was stranded before a move.
 /// If lost: they are counted again.

@@ -56,7 +56,7 @@ pub use self::{
     rolls::{Receipt, SeatState},
     sources::{DossierOffer, OfferAnswer, Offers, Source, answer_offers, ask_sources, offers},
 };
-use crate::{Service, kept::Kept};
+use crate::{Problem, Service, kept::Kept};
 
 /// What a peer's requests and tasks share about these.
 pub(crate) struct Affairs {
@@ -88,6 +88,44 @@ impl Affairs {
             archive: office::Archive::default(),
             muster: Kept::new(home, record::MUSTER, &watch::Sender::new(())),
         }
+    }
+
+    /// A sentence for each of those that the disk has lost, and that only the user can give again.
+    pub fn losses(&self) -> Vec<String> {
+        let all = [
+            (
+                self.strikes.is_lost(),
+                "its reports of lost keys",
+                "Report again any lost computer that is still a member",
+            ),
+            (
+                self.cooperative.is_lost(),
+                "its settings as a steward",
+                "Run `tideline steward` again, with any dossiers that were unlisted",
+            ),
+            (self.office.is_lost(), "its settings as an office", "Run `tideline office` again"),
+            (self.card.is_lost(), "your card", "Run `tideline join --all` again"),
+            (
+                self.sources.is_lost(),
+                "the list of those who offer you dossiers",
+                "Run `tideline join --all` again",
+            ),
+        ];
+        let sentence = |(_, what, step)| {
+            format!(
+                "This computer's disk has lost {what}. {step}. Then `tideline accept-loss` ends this notice."
+            )
+        };
+        all.into_iter().filter(|it| it.0).map(sentence).collect()
+    }
+
+    /// Goes on without those.
+    pub async fn accept_losses(&self) -> Result<(), Problem> {
+        self.strikes.accept_loss().await?;
+        self.cooperative.accept_loss().await?;
+        self.office.accept_loss().await?;
+        self.card.accept_loss().await?;
+        self.sources.accept_loss().await
     }
 }
 
