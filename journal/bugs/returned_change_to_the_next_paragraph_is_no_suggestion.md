@@ -1,4 +1,4 @@
-# A returned change to the next paragraph is no suggestion (open)
+# A returned change to the next paragraph is no suggestion
 
 **Found by** an independent tester of the clients, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `knots` (`editor/markup/departures.rs`) joins changes that only white space parts, a paragraph break included. All of a knot that lacks our suggestion is taken for its rival.
 
-**Open.** It is not fixed.
+**Fix.** A knot that lacks our suggestion gives up their changes beyond a paragraph break, unless one could be ours in another form: it shares a word with ours across a break that either adds, or both add lines.
 
-**Test.** The story `wrong/returned_change_to_the_next_paragraph_is_no_suggestion` is expected to fail.
+**Cost.** None. A change to the very next words of the same paragraph is still a comment, since “are not” and “banned” for “allowed” would mix.
+
+**Test.** The story of this name, which failed before, and `word-return.test.ts`.

@@ -1,4 +1,4 @@
-# A returned deletion is credited to our own side (open)
+# A returned deletion is credited to our own side
 
 **Found by** an independent tester of the clients, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The reader of the file scatters the two changes over the paragraph break, so the knot does not keep ours. `compare` (`editor/markup/departures.rs`) then makes one suggestion of the rest, and `authors` names whoever adds words anywhere in the knot, which includes our own suggestion.
 
-**Open.** It is not fixed.
+**Fix.** The reader parts two people's changes wherever the end of a line or a cell that both readings have lies between them. That also cures a deletion of ours, which was said to be struck out. And a suggestion that is made of the rest of a knot is not credited to changes that only repeat ours.
 
-**Test.** The story `wrong/returned_deletion_is_credited_to_our_own_side` is expected to fail.
+**Cost.** None.
+
+**Test.** The story of this name, which failed before, and `word-return.test.ts`.

@@ -1,4 +1,4 @@
-# A returned file hides that a withdrawn figure was accepted (open)
+# A returned file hides that a withdrawn figure was accepted
 
 **Found by** an independent tester of the clients, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Markup::plan` holds the file against every suggestion that went out, whether or not it has been rejected since, and an accepted one reads the same as one that is still tracked.
 
-**Open.** It is not fixed.
+**Fix.** The reader says which changes the file has as settled text. If one of those is a suggestion that has since been rejected, reworded or excluded here, a comment and the notice say so. It does not come as a suggestion, which would double words that were reworded or typed by hand meanwhile.
 
-**Test.** The story `wrong/returned_file_hides_that_a_withdrawn_figure_was_accepted` is expected to fail.
+**Cost.** One more field in each change of the request.
+
+**Test.** The story of this name, which failed before, and `word-return.test.ts`.

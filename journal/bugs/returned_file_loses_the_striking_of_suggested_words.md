@@ -1,4 +1,4 @@
-# A returned file loses the striking of suggested words (open)
+# A returned file loses the striking of suggested words
 
 **Found by** an independent tester of the clients, by reading the code and then on real peers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `agree` (`editor/markup/departures.rs`) compares words alone, and so does the gist of a change of words. The file's change then passes for ours.
 
-**Open.** It is not fixed.
+**Fix.** Wherever the file has our words, tracked or accepted, each is compared with its twin there (`markup/looks.rs`): emphases, outside links, and the style of a line that it begins. A comment and the notice say what differs.
 
-**Test.** The story `lost/returned_file_loses_the_striking_of_suggested_words` is expected to fail.
+**Cost.** It is made by hand, since no suggestion can format the words of another. A word that the file also cuts in two is not compared.
+
+**Test.** The story of this name, which failed before, and `word-return.test.ts`.

@@ -211,3 +211,75 @@ test("any suggestions are no news when they come back, untouched or accepted", a
     }
   }
 });
+
+const formatted = (words: string, look: string) =>
+  `<w:r><w:rPr>${look}</w:rPr><w:t xml:space="preserve">${words}</w:t></w:r>`;
+
+for (const [how, answer] of [
+  ["still tracks", (all: string) => all],
+  ["has accepted", accepted],
+  [
+    "has typed among",
+    typed(" the", `</w:ins>${added(" big")}<w:ins w:author="Ann">${run(" the")}`),
+  ],
+] as const)
+  test(`the striking of suggested words that a file ${how} is told, once`, async ({ office }) => {
+    const it = await lease(office, ["allowed", "", " only in the yard"]);
+    const file = await it.send();
+    const struck = (all: string) =>
+      answer(typed("only in", formatted("only in", "<w:strike/>"))(all));
+    for (let round = 0; round < 2; round++) await it.receive(file, struck);
+    expect(await it.said()).toEqual([expect.stringContaining("has “only in” struck through")]);
+  });
+
+test("so is the style that they give a suggested paragraph", async ({ office }) => {
+  const it = await lease(office, ["allowed.", "", "\nNo dogs."]);
+  const headed = (all: string) =>
+    all.replace(/<w:pPr>(?=((?!<\/w:p>).)*No dogs)/, '$&<w:pStyle w:val="Heading1"/>');
+  await it.receive(await it.send(), headed);
+  expect(await it.said()).toEqual([expect.stringContaining("of the style “heading 1”")]);
+});
+
+test("withdrawn suggestions are told of if the file has accepted them, and not if it tracks them", async ({
+  office,
+}) => {
+  const it = await lease(office, ["", "400", "450"], ["Pets", " are", ""], ["Signed", "", " here"]);
+  const file = await it.send();
+  await it.answerAll(false);
+  await it.receive(file);
+  expect(await it.said()).toEqual([]);
+  for (let round = 0; round < 2; round++) await it.receive(file, accepted);
+  const told = expect.stringContaining("is accepted in the file, but has been rejected");
+  expect([await it.said(), await it.waiting()]).toEqual([[told, told, told], []]);
+});
+
+test("those that both sides have accepted are no news", async ({ office }) => {
+  const it = await lease(office, ["", "400", "450"], ["Signed", "", " here"]);
+  const file = await it.send();
+  await it.answerAll(true);
+  await it.receive(file, accepted);
+  expect([await it.said(), await it.waiting()]).toEqual([[], []]);
+});
+
+for (const [was, insert] of [
+  ["", " Or less."],
+  [" 400.", ""],
+  ["400.", "450!"],
+])
+  for (const [how, answer] of [
+    ["keep", (all: string) => all],
+    ["reject", rejected],
+  ] as const)
+    test(`their change to the next paragraph is theirs, if they ${how} “${was}>${insert}”`, async ({
+      office,
+    }) => {
+      const it = await lease(office, ["Rent is 400.".slice(0, 12 - was.length), was, insert]);
+      const theirs = typed("Pets", deleted("Pets") + added("Cats"));
+      await it.receive(await it.send(), (all) => theirs(answer(all)));
+      const { listed } = await office.ask(it.ann, "suggestions");
+      const name = /w:author="([^"]*)"/.exec(TRACKED)![1];
+      expect(listed.slice(1)).toMatchObject([
+        { was: "Pets", insert: "Cats", claimed_author: name },
+      ]);
+      expect(await it.said()).toHaveLength(Number(how === "reject"));
+    });

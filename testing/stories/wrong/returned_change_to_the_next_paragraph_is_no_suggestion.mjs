@@ -2,8 +2,6 @@
 // Our suggestion adds a sentence at the end of a paragraph. Cy rejects it in Word, and changes the first words of the next paragraph, with
 // tracking on. His change comes only as a nameless comment, which says that it is in place of ours. With CONTROL=1 he changes a later paragraph.
 // Right result: his change is a suggestion in his name, since it cannot mix with ours.
-// Fails with: Cy's change is no suggestion
-// Known issue: A change in Word beside a rejected suggestion
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { added, contract, deleted, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

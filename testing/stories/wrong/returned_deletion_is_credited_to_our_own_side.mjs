@@ -2,8 +2,6 @@
 // Ann's suggestion adds a sentence at the end of a paragraph. Cy leaves it alone in Word, and deletes the words of the next paragraph, with
 // tracking on. His deletion comes in as Ann's. With CONTROL=1 he deletes those of a later paragraph.
 // Right result: the deletion is in Cy's name.
-// Fails with: Cy's deletion is credited to Ann
-// Known issue: The other side's change in your name
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, deleted, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

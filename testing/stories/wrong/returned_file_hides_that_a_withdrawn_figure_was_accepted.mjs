@@ -2,8 +2,6 @@
 // Our suggestion of 450 for 400 goes out, and we then reject it. The other side accepts it in Word, so their contract says 450 with no mark.
 // The import says "Here already", though 450 is neither in our text nor waiting. With CONTROL=1 we do not reject it.
 // Right result: a suggestion or a comment tells that their copy says 450.
-// Fails with: nothing tells that their copy says 450
-// Known issue: A withdrawn suggestion that the other side accepted
 import { desk, FAULT, verdict } from "../lib/desk.mjs";
 import { contract, LEASE } from "../lib/returns.mjs";
 verdict(await desk(async (it) => {

@@ -255,7 +255,7 @@ export class Editor implements Screen {
     return true;
   }
 
-  async comment(text: string) {
+  async comment(text: string, token: string) {
     const { from: start, to: end } = this.subjectRange;
     const words = this.view!.state.sliceDoc(start, Math.max(start, end));
     if (words !== this.subject.peek()) {
@@ -274,7 +274,7 @@ export class Editor implements Screen {
     if (!settled)
       throw new Problem("conflict", "the text is not saved yet", "try again once it is");
     const [from, to] = settled.points;
-    const comment = { document: this.document, ...settled.version, from, to, text };
+    const comment = { document: this.document, ...settled.version, from, to, text, token };
     await this.dossier.post("comments", { comment });
     this.endComment();
   }

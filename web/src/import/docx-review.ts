@@ -185,9 +185,11 @@ export function changesBetween(old: Reading, now: Reading): (Hunk & { by: Claim 
   let [from, start, passed, taken, latest] = [0, 0, 0, 0, old.marks[0]?.by];
   function close(to: number, end: number, removed: Piece[], added: Piece[]) {
     while (marks.length && marks.at(-1)!.at <= to) latest = marks.pop()!.by;
-    const gap = trimmed([old.text, now.text], { from, to, start, end }, [removed, added]);
-    if (old.text.slice(gap.from, gap.to) !== now.text.slice(gap.start, gap.end))
-      hunks.push(...byAuthor(gap, removed, added, latest ?? { name: "Someone" }));
+    const texts = [old.text, now.text];
+    const whole = trimmed(texts, { from, to, start, end }, [removed, added]);
+    for (const [gap, ...pieces] of parted(texts, whole, removed, added))
+      if (old.text.slice(gap.from, gap.to) !== now.text.slice(gap.start, gap.end))
+        hunks.push(...byAuthor(gap, ...pieces, latest ?? { name: "Someone" }));
   }
   for (const [nth, piece] of old.pieces.entries()) {
     const place = places.get(piece.key) ?? -1;
@@ -226,6 +228,29 @@ function trimmed(texts: string[], gap: Hunk, [removed, added]: Piece[][]): Hunk 
   ];
   const head = shared(heads, false);
   return { from: from + head, to, start: start + head, end };
+}
+
+/** Parts a gap wherever the end of a line or a cell, which both texts have, comes between two people's changes. */
+function parted(texts: string[], gap: Hunk, removed: Piece[], added: Piece[]) {
+  const all = [...removed, ...added].sort((one, other) => parseInt(one.key) - parseInt(other.key));
+  const [parts, isRemoved] = [[] as [Hunk, Piece[], Piece[]][], new Set(removed)];
+  let [rest, done, next] = [gap, [0, 0], [0, 0]];
+  for (const [nth, piece] of all.entries()) {
+    if (nth && piece.by?.name !== all[nth - 1].by?.name) {
+      const to = Math.max(rest.from, removed[next[0] - 1]?.to ?? 0);
+      const end = Math.max(rest.start, added[next[1] - 1]?.to ?? 0);
+      const [from, start] = [removed[next[0]]?.from ?? gap.to, added[next[1]]?.from ?? gap.end];
+      const between = texts[0].slice(to, from);
+      if (/^[\n\t]+$/.test(between) && between === texts[1].slice(end, start)) {
+        const pieces = [removed.slice(done[0], next[0]), added.slice(done[1], next[1])] as const;
+        parts.push([{ ...rest, to, end }, ...pieces]);
+        [rest, done] = [{ ...rest, from, start }, [...next]];
+      }
+    }
+    next[isRemoved.has(piece) ? 0 : 1]++;
+  }
+  parts.push([rest, removed.slice(done[0]), added.slice(done[1])]);
+  return parts;
 }
 
 /** One hunk if one person made all of a gap. Otherwise each person's deletions, and then each one's insertions. */

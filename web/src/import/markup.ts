@@ -32,6 +32,7 @@ import { wordlessChanges } from "./wordless";
 const LONGEST_REMARK = /[^]{1,16000}/gu;
 /** And so is a suggestion that deletes so many, and inserts as many. */
 const LONGEST_CHANGE = 16_000;
+const UNTRACKED = ", with tracking off";
 const STAND_IN: WordPicture = { bytes: new Uint8Array(1), type: "png", width: 1, height: 1 };
 
 /** Changes and comments, on the positions of some text. */
@@ -44,7 +45,7 @@ export interface Placed {
 
 /** In whose name the changes come that a file does not track. */
 export function untrackedBy({ savedBy }: WordFile): Claim {
-  return { name: `${savedBy ?? "Someone"}, with tracking off` };
+  return { name: (savedBy ?? "Someone") + UNTRACKED };
 }
 
 /**
@@ -207,7 +208,8 @@ function toChange(lines: Text, { from, to, insert, spans, by }: Tracked) {
     toPoints(lines, from),
     kept.length ? toFormats(textOf(insert), kept) : undefined,
   ];
-  return { at, delete: toPoints(lines, to) - at, insert, formats, by };
+  const untracked = by.name.includes(UNTRACKED);
+  return { at, delete: toPoints(lines, to) - at, insert, formats, by, untracked };
 }
 
 /** A change that is too long for one suggestion, as several. */

@@ -2815,11 +2815,15 @@ export interface components {
                 text: string;
                 /** Format: int32 */
                 to: number;
+                /** @description Anything unique. A request that repeats the token of one that was saved signs nothing more. */
+                token?: string | null;
             };
         } | {
             reply: {
                 text: string;
                 thread: string;
+                /** @description As for a comment. */
+                token?: string | null;
             };
         } | {
             /** @description Changes the text of one's own comment or reply. */
@@ -4032,6 +4036,8 @@ export interface components {
             delete: number;
             formats?: components["schemas"]["Formats"] | null;
             insert: string;
+            /** @description Whether the file has some of it as settled text, and not as a tracked change. */
+            untracked?: boolean;
         };
         MarkedRemark: {
             by: components["schemas"]["Claim"];
@@ -5053,6 +5059,11 @@ export interface components {
             struck?: number[][];
             text: string;
         };
+        /** @description A wording that is durable. */
+        SavedSuggestion: components["schemas"]["Signed"] & {
+            /** @description The suggestion's `id`. */
+            id: string;
+        };
         /** @description Seals a home, or changes its passphrase. */
         Seal: {
             /** @description The passphrase until now, which is required if there is one. */
@@ -5315,6 +5326,11 @@ export interface components {
             insert?: string;
             /** @description The `id` of one's own suggestion that this is a new wording of. */
             rewords?: string | null;
+            /**
+             * @description Anything unique, which names the suggestion until its `id` is known. If a request with this token was saved,
+             *     this one repeats or rewords it.
+             */
+            token?: string | null;
             version?: components["schemas"]["Moment"] | null;
         };
         /** @description A change that someone has proposed. */
@@ -5991,6 +6007,7 @@ export type Review = components['schemas']['Review'];
 export type Revoke = components['schemas']['Revoke'];
 export type Role = components['schemas']['Role'];
 export type Run = components['schemas']['Run'];
+export type SavedSuggestion = components['schemas']['SavedSuggestion'];
 export type Seal = components['schemas']['Seal'];
 export type SeatState = components['schemas']['SeatState'];
 export type Selection = components['schemas']['Selection'];
@@ -9523,7 +9540,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["Signed"];
+                    "application/json": components["schemas"]["SavedSuggestion"];
                 };
             };
             /** @description Why it failed, and what to try */

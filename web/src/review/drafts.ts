@@ -21,6 +21,8 @@ const CONFLICTS = { byVersion: 3, stranded: 20 };
 export interface Draft extends Proposal {
   /** The suggestion, once the peer has one. */
   id?: string;
+  /** By this the peer knows it until then, should an answer be lost. */
+  token?: string;
   /** Its last wording that the peer has, and what that replaces and inserts. */
   saved?: { op: string; was: string; insert: string };
   /** Where it was last seen among the words that it was made on, and in which version. */
@@ -119,7 +121,7 @@ export class Drafts {
     const { version, ...place } = this.locate(draft);
     const isByVersion = draft.isOvertaken || (draft.conflicts ?? 0) >= CONFLICTS.byVersion;
     const request = toRequest(this.document, isByVersion ? { ...place, version } : place, draft);
-    return { ...request, rewords: draft.id };
+    return { ...request, rewords: draft.id, token: (draft.token ??= crypto.randomUUID()) };
   }
 
   private async keep() {
@@ -154,14 +156,14 @@ export class Drafts {
   }
 
   private async save(draft: Draft) {
-    const [was, { changes, insert, id, saved }] = [this.replacedBy(draft), draft];
+    const [was, { changes, insert, saved }] = [this.replacedBy(draft), draft];
     try {
       if (this.isIdle(draft)) {
         if (saved) await this.dossier.post("answers", { suggestions: [saved.op], accept: false });
-        draft.id = draft.saved = undefined;
+        if (draft.id) draft.id = draft.saved = draft.token = undefined;
       } else {
-        const { op } = await this.dossier.post("suggestions", this.requestFor(draft));
-        [draft.id, draft.saved, draft.conflicts] = [id ?? op, { op, was, insert }, 0];
+        const { op, id } = await this.dossier.post("suggestions", this.requestFor(draft));
+        [draft.id, draft.saved, draft.conflicts] = [id, { op, was, insert }, 0];
       }
       draft.changes -= changes;
     } catch (problem) {
@@ -172,7 +174,7 @@ export class Drafts {
         this.all.delete(draft);
       } else if (saved && kind === "not_found") {
         // Its last wording has been rejected while it was being typed, so it begins again.
-        draft.id = draft.saved = undefined;
+        draft.id = draft.saved = draft.token = undefined;
       } else throw problem;
       if (!this.isClosed) this.redraw();
       return;

@@ -13,6 +13,7 @@ import {
   isWrittenIn,
   keepDraft,
   rewordingOf,
+  tokenFor,
 } from "../text/drafts";
 import { claimedTime, shorten } from "../words";
 import type { AtDesk } from "./Desk";
@@ -65,7 +66,7 @@ export function NewComment({ dossier, editor }: AtDesk) {
         dossier={dossier}
         label="Comment"
         draft={editor.document}
-        say={({ text }) => editor.comment(text)}
+        say={({ text, token }) => editor.comment(text, token)}
         cancelled={() => editor.endComment()}
       />
     </div>
@@ -107,8 +108,8 @@ function isSought({ remarks }: Thread): boolean {
 
 export function Card({ dossier, editor, thread }: AtDesk & { thread: Thread }) {
   const { failure, run } = useAction();
-  const reply = ({ text }: Fields) =>
-    dossier.post("comments", { reply: { thread: thread.id, text } });
+  const reply = ({ text, token }: Fields) =>
+    dossier.post("comments", { reply: { thread: thread.id, text, token } });
   const toggle = () =>
     dossier.post("comments", { resolve: { thread: thread.id, resolved: !thread.resolved } });
   const card = useRef<HTMLElement>(null);
@@ -200,7 +201,7 @@ function Remark({ dossier, label, draft, say, cancelled }: RemarkProps) {
   // The box may have been closed and opened again meanwhile, and have other words.
   async function submit(fields: Fields) {
     const sent = draftOf(draft);
-    await say(fields);
+    await say({ ...fields, token: tokenFor(draft) });
     if (draftOf(draft) === sent) discard();
   }
   return (

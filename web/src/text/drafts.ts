@@ -23,8 +23,18 @@ export function draftOf(id: string): string | undefined {
 }
 
 export function keepDraft(id: string, text: string | undefined) {
-  all.value = { ...all.peek(), [id]: text };
+  const ended = text === undefined && { [`${id} sent`]: undefined };
+  all.value = { ...all.peek(), ...ended, [id]: text };
   sessionStorage.setItem(STORED_AS, encrypt(STORED_AS, JSON.stringify(all.peek())));
+}
+
+/** By this the peer knows a draft that is sent again as it was, after its answer was lost. */
+export function tokenFor(id: string): string {
+  const [token, text] = JSON.parse(draftOf(`${id} sent`) ?? "[]");
+  if (token && text === draftOf(id)) return token;
+  const fresh = crypto.randomUUID();
+  keepDraft(`${id} sent`, JSON.stringify([fresh, draftOf(id)]));
+  return fresh;
 }
 
 let justBegun: string | undefined;

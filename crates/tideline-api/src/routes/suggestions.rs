@@ -6,9 +6,10 @@ use axum::{
     response::Response,
 };
 use tideline::{
-    Limit, Service, Signed,
+    Limit, Service,
     editor::{
-        self, Answered, Based, Draft, MarkedUp, Markup, Redlined, Suggest, Suggestions, Within,
+        self, Answered, Based, Draft, MarkedUp, Markup, Redlined, SavedSuggestion, Suggest,
+        Suggestions, Within,
     },
 };
 
@@ -38,12 +39,12 @@ async fn suggestions(
 
 /// Suggests a change, or rewords one's own suggestion.
 #[utoipa::path(post, path = "/api/dossiers/{dossier}/suggestions",
-    request_body = Suggest, responses((status = OK, body = Signed)))]
+    request_body = Suggest, responses((status = OK, body = SavedSuggestion)))]
 async fn suggest(
     State(service): State<Service>,
     Path(dossier): Path<String>,
     Json(request): Json<Suggest>,
-) -> Answer<Signed> {
+) -> Answer<SavedSuggestion> {
     Ok(Json(editor::suggest(&service, &dossier, request).await?))
 }
 

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Dossier, Edit, Key, Setting, View};
 use utoipa::ToSchema;
 
-use super::{claimed_times::ClaimedTimes, find_document, position_after, protocol::Moment};
+use super::{
+    claimed_times::ClaimedTimes, find_document, position_after, protocol::Moment, tokens::Token,
+};
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
     timeline::Timeline,
@@ -66,10 +68,16 @@ pub enum Commentary {
         from: u32,
         to: u32,
         text: String,
+        /// Anything unique. A request that repeats the token of one that was saved signs nothing more.
+        #[serde(default)]
+        token: Option<String>,
     },
     Reply {
         thread: String,
         text: String,
+        /// As for a comment.
+        #[serde(default)]
+        token: Option<String>,
     },
     /// Changes the text of one's own comment or reply.
     Reword {
@@ -118,8 +126,16 @@ pub async fn remark(
     dossier: &str,
     request: Commentary,
 ) -> Result<Signed, Problem> {
-    let sign = |desk: &mut Desk, edit: Edit| {
-        let op = desk.sign(|author| match edit {
+    let token = match &request {
+        Commentary::Comment { token, .. } | Commentary::Reply { token, .. } => token.clone(),
+        _ => None,
+    };
+    let sign = move |desk: &mut Desk, edit: Edit| {
+        let token = Token::look_up(desk, token.as_deref())?;
+        if let Some(op) = token.saved(desk) {
+            return Ok(desk.signed(op));
+        }
+        let op = token.sign(desk, |author| match edit {
             Edit::Comment { first, last, text, .. } => author.comment([first, last], text),
             Edit::Reply { to, text, .. } => author.reply(to, text),
             edit => author.edit(&edit),
@@ -140,7 +156,7 @@ impl Commentary {
     fn plan(self, timeline: &Timeline, me: Key) -> Result<Edit, Problem> {
         let view = timeline.dossier.now();
         Ok(match self {
-            Self::Comment { document, operations, last, excluded, from, to, text } => {
+            Self::Comment { document, operations, last, excluded, from, to, text, .. } => {
                 let root = find_document(&view, &document)?.root;
                 let then = timeline.view(match last {
                     None => timeline.first(operations)?,
@@ -165,7 +181,7 @@ impl Commentary {
                     claimed_at_s: None,
                 }
             }
-            Self::Reply { thread, text } => {
+            Self::Reply { thread, text, .. } => {
                 let thread = find_thread(&view, &thread)?;
                 Edit::Reply {
                     to: thread.remarks.last().map_or(thread.op, |last| last.op),

@@ -35,6 +35,7 @@ mod resume;
 pub(crate) mod session;
 pub(crate) mod stints;
 pub(crate) mod suggestions;
+mod tokens;
 mod unread;
 mod unread_events;
 mod unread_news;
@@ -57,7 +58,9 @@ pub use self::{
     own_work::own_work,
     protocol::{Reply, Request},
     stints::{Reach, Stint, last_excluded, stints},
-    suggestions::{Context, Suggest, Suggestion, Suggestions, Within, suggest, suggestions},
+    suggestions::{
+        Context, SavedSuggestion, Suggest, Suggestion, Suggestions, Within, suggest, suggestions,
+    },
     unread::{MarkRead, Unread, mark_read, unread, unread_changes},
     versions::{NamedVersion, Versioning, change, named},
 };

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tideline_core::{self as core, Char, Dossier, Key, Op, Role, Suggested, SuggestedFormat, View};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{formats::Formats, protocol::Moment};
+use super::{formats::Formats, protocol::Moment, tokens::Token};
 use crate::{
     Kind, Person, Problem, Service, Signed, Viewed, lookup, service::Desk, sharing::Limit,
 };
@@ -98,6 +98,20 @@ pub struct Suggest {
     /// The `id` of one's own suggestion that this is a new wording of.
     #[serde(default)]
     pub rewords: Option<String>,
+    /// Anything unique, which names the suggestion until its `id` is known. If a request with this token was saved,
+    /// this one repeats or rewords it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+}
+
+/// A wording that is durable.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SavedSuggestion {
+    /// That wording.
+    #[serde(flatten)]
+    pub signed: Signed,
+    /// The suggestion's `id`.
+    pub id: String,
 }
 
 /// A stretch of text with some of what is on either side.
@@ -139,18 +153,27 @@ pub async fn suggestions(
 pub async fn suggest(
     service: &Service,
     dossier: &str,
-    request: Suggest,
-) -> Result<Signed, Problem> {
+    mut request: Suggest,
+) -> Result<SavedSuggestion, Problem> {
     let id = service.find(dossier).await?;
     service.await_same_text(id, &request.document, (request.at, request.delete)).await?;
     let carry_out = move |desk: &mut Desk| {
         desk.require(Role::Editor)?;
-        let planned = request.plan(desk.dossier(), desk.me())?;
-        let op = match own_twin(desk.dossier(), desk.me(), &planned) {
+        let token = request.token.as_deref().filter(|_| request.rewords.is_none());
+        let token = Token::look_up(desk, token)?;
+        let answered = token.saved(desk).and_then(|it| request.follow(desk.dossier(), it));
+        let op = match answered {
             Some(op) => op,
-            None => desk.sign(|author| author.suggest(planned))?,
+            None => {
+                let planned = request.plan(desk.dossier(), desk.me())?;
+                match own_twin(desk.dossier(), desk.me(), &planned) {
+                    Some(op) => op,
+                    None => token.sign(desk, |author| author.suggest(planned))?,
+                }
+            }
         };
-        Ok(desk.signed(op))
+        let id = desk.dossier().graph().id(desk.dossier().original_wording(op)).to_string();
+        Ok(SavedSuggestion { signed: desk.signed(op), id })
     };
     service.with_id(id, carry_out).await
 }
@@ -192,8 +215,20 @@ impl Accepted {
 }
 
 impl Suggest {
+    /// Makes it a rewording of what its token has `saved`, unless that is rejected. Gives that wording instead, if it
+    /// has these very words and has been answered.
+    fn follow(&mut self, dossier: &Dossier, saved: Op) -> Option<Op> {
+        let (graph, Suggested { was, text, .. }) =
+            (dossier.graph(), dossier.graph().suggested(saved)?);
+        let id = graph.id(dossier.original_wording(saved));
+        let waits = dossier.waiting_wording(id).is_some();
+        self.rewords = (waits || dossier.is_accepted(id)).then(|| id.to_string());
+        (!waits && *text == self.insert && was.chars().count() == self.delete as usize)
+            .then_some(saved)
+    }
+
     fn plan(self, dossier: &Dossier, me: Key) -> Result<Suggested, Problem> {
-        let Self { document, at, delete, insert, formats, context, version, rewords } = self;
+        let Self { document, at, delete, insert, formats, context, version, rewords, .. } = self;
         let view = dossier.now();
         let root = lookup::named_document(&view, &document)?;
         let planned = if let Some(version) = version {

@@ -8,14 +8,16 @@
 //! | Reads the same | Nothing |
 //! | Has them whole, and more | The rest, as suggestions |
 //! | Reads otherwise | A comment with both wordings. Also a suggestion, if accepting either would outdate the other. |
+//! | [Formats their words otherwise](super::looks) | A comment that says how |
+//! | Has accepted one that is withdrawn here | A comment |
 //!
 //! No suggestion is rejected on a file's word.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, slice};
 
 use tideline_core::{Attribute, Char, Dossier, Suggested, SuggestedFormat};
 
-use super::{Change, Claim, MarkedRemark, MarkedThread, Run, Sheet};
+use super::{Change, Claim, MarkedRemark, MarkedThread, Run, Sheet, looks};
 use crate::Problem;
 
 /// Comparing words can scatter an untracked change among the words beside it, over so many knots at most.
@@ -30,6 +32,16 @@ const UNSUGGESTED: &str = "That is only in this comment, since accepting both wo
 
 /// Some words, and how they look.
 type Wording = (String, Vec<SuggestedFormat>);
+
+/// The suggestions that went out in a file.
+#[derive(Default)]
+pub(super) struct Sent<'a> {
+    pub all: &'a [Change],
+    /// Those that have since been rejected, reworded or excluded.
+    pub withdrawn: Vec<Change>,
+    /// The names under which the file's settled text comes.
+    pub untracked_by: BTreeSet<String>,
+}
 
 /// What is left of a file's changes.
 #[derive(Default)]
@@ -57,13 +69,17 @@ struct Knot {
 pub(super) fn compare(
     dossier: &Dossier,
     (root, sheet): (Char, &Sheet),
-    sent: &[Change],
+    sent: &Sent,
     changes: Vec<Change>,
 ) -> Result<Compared, Problem> {
-    let departures = lost_formatting(sent, &changes).collect();
-    let (words, formatting) = changes.into_iter().partition(is_of_words);
+    let departures = lost_formatting(sent.all, &changes).collect();
+    let (words, formatting): (_, Vec<_>) = changes.into_iter().partition(is_of_words);
     let mut compared = Compared { departures, ..Compared::default() };
-    let knots = knots(sheet, sent, words);
+    for ours in sent.withdrawn.iter().filter(|it| !is_of_words(it)) {
+        let theirs = Vec::from_iter(formatting.iter().filter(|it| touch(ours, it)));
+        compared.departures.extend(sent.accepted_in_vain(sheet, ours, &theirs));
+    }
+    let knots = knots(sheet, sent.all, words);
     let suggest = |range: Range<usize>, (text, formats), theirs: &[&Change]| {
         let positions = range.start as u32..range.end as u32;
         let blank = dossier.plan_suggestion_in((root, &sheet.chars), positions, text)?;
@@ -82,27 +98,30 @@ pub(super) fn compare(
             .find(|it| agree(sheet, &knots[it.clone()]))
         {
             compared.known += knots[run.clone()].iter().map(|it| it.theirs.len()).sum::<usize>();
+            compared.departures.extend(sent.departures_within(sheet, &knots[run.clone()]));
             is_settled[run].fill(true);
         }
     }
     for nth in (0..knots.len()).filter(|&it| !knots[it].keeps_ours(sheet)) {
         for run in runs_around(&knots, nth, &is_settled) {
             let Some((range, words)) = beside_ours(sheet, &knots[run.clone()]) else { continue };
-            let theirs = Vec::from_iter(knots[run.clone()].iter().flat_map(|it| &it.theirs));
-            let rest = suggest(range.clone(), words, &theirs)?;
+            let rest = suggest(range.clone(), words, &their_own(&knots[run.clone()]))?;
             if rest.fits() {
+                compared.departures.extend(sent.departures_within(sheet, &knots[run.clone()]));
                 compared.changes.push((range.start, rest));
                 is_settled[run].fill(true);
                 break;
             }
         }
     }
-    for (knot, _) in knots.into_iter().zip(is_settled).filter(|it| !it.1) {
+    let unsettled = knots.into_iter().zip(is_settled).filter(|it| !it.1);
+    for knot in unsettled.flat_map(|it| it.0.untied(sheet)) {
         if knot.keeps_ours(sheet) {
+            compared.departures.extend(sent.departures_within(sheet, slice::from_ref(&knot)));
             compared.changes.extend(knot.theirs);
         } else {
             let words = wording(sheet, knot.range.clone(), &knot.theirs);
-            let rival = suggest(knot.range.clone(), words, &Vec::from_iter(&knot.theirs))?;
+            let rival = suggest(knot.range.clone(), words, &their_own(slice::from_ref(&knot)))?;
             let ours = Vec::from_iter(knot.ours.iter().map(|it| describe(&it.1))).join(", and to ");
             let mut text =
                 format!("The suggestion to {ours} is struck out, rejected or altered in the file.");
@@ -116,8 +135,50 @@ pub(super) fn compare(
             compared.departures.push(Departure { range: knot.range, text });
         }
     }
-    compared.changes.extend::<Vec<_>>(formatting);
+    compared.changes.extend(formatting);
     Ok(compared)
+}
+
+impl Sent<'_> {
+    /// What there is to tell of some knots in which the file has our words.
+    fn departures_within(&self, sheet: &Sheet, run: &[Knot]) -> Vec<Departure> {
+        let ours = Vec::from_iter(run.iter().flat_map(|it| &it.ours));
+        let theirs = Vec::from_iter(run.iter().flat_map(|it| &it.theirs));
+        let withdrawn = ours.iter().filter(|it| self.withdrawn.contains(it));
+        let mut all =
+            Vec::from_iter(withdrawn.filter_map(|it| self.accepted_in_vain(sheet, it, &theirs)));
+        if ours.iter().any(|it| !it.1.text.is_empty()) {
+            let restyled = looks::restyled(sheet, range_of_run(run), ours.iter().copied(), theirs);
+            all.extend((!restyled.is_empty()).then(|| {
+                let ours = Vec::from_iter(ours.iter().map(|it| describe(&it.1))).join(", and to ");
+                let text = format!(
+                    "The file has {}, in the suggestion to {ours}. Accepting it here does not do that.",
+                    restyled.join(", and ")
+                );
+                Departure { range: range_of_run(run), text }
+            }));
+        }
+        all
+    }
+
+    /// What to say if their changes have a withdrawn suggestion as settled text.
+    fn accepted_in_vain(
+        &self,
+        sheet: &Sheet,
+        ours: &Change,
+        theirs: &[&Change],
+    ) -> Option<Departure> {
+        let is_tracked = |it: &&Change| !self.untracked_by.contains(&it.1.claimed_author);
+        let tracked = Vec::from_iter(theirs.iter().copied().filter(is_tracked).cloned());
+        let gist = sheet.gist(ours.0, &ours.1);
+        (tracked.len() < theirs.len() && sheet.runs_of(&tracked).all(|it| it.0 != gist)).then(|| {
+            let text = format!(
+                "The suggestion to {} is accepted in the file, but has been rejected or withdrawn here.",
+                describe(&ours.1)
+            );
+            Departure { range: range_of(ours), text }
+        })
+    }
 }
 
 /// What to say in place of a change, if it could mix with one that its author made in an earlier file and not in this.
@@ -142,10 +203,9 @@ fn lost_formatting(sent: &[Change], changes: &[Change]) -> impl Iterator<Item = 
     let formatting =
         sent.iter().filter(move |it| !is_of_words(it) && it.1.formats.iter().any(shows));
     formatting.filter_map(|it| {
-        let range = range_of(it);
-        let touches = |other: &Change| other.0 <= range.end && range.start <= range_of(other).end;
         let text = format!("The suggestion to {} is not in the file.", describe(&it.1));
-        (!changes.iter().any(touches)).then_some(Departure { range, text })
+        (!changes.iter().any(|other| touch(it, other)))
+            .then_some(Departure { range: range_of(it), text })
     })
 }
 
@@ -231,6 +291,20 @@ fn shared_words<'a>(pairs: impl Iterator<Item = (&'a char, &'a char)>) -> usize 
     shared.filter(|it| it.0.0.is_whitespace()).last().map_or(0, |it| it.1)
 }
 
+/// The file's changes in some knots, without those that only repeat ours, unless all do.
+fn their_own(run: &[Knot]) -> Vec<&Change> {
+    let all = Vec::from_iter(run.iter().flat_map(|it| &it.theirs));
+    let is_repeat = |(_, it): &&Change| {
+        let mut ours = run.iter().flat_map(|it| &it.ours);
+        ours.any(|(_, ours)| match it.text.trim() {
+            "" => ours.was.trim() == it.was.trim(),
+            added => ours.text.trim() == added,
+        })
+    };
+    let own = Vec::from_iter(all.iter().copied().filter(|it| !is_repeat(it)));
+    if own.is_empty() { all } else { own }
+}
+
 /// Those who add words, or else those who delete them.
 fn authors(changes: &[&Change]) -> String {
     let adds = changes.iter().any(|it| !it.1.text.is_empty());
@@ -240,6 +314,43 @@ fn authors(changes: &[&Change]) -> String {
 }
 
 impl Knot {
+    /// Sets apart their changes to the paragraphs before and after ours, which cannot be ours in another form.
+    fn untied(mut self, sheet: &Sheet) -> Vec<Self> {
+        let ends =
+            self.ours.first().map(|it| it.0).zip(self.ours.iter().map(|it| range_of(it).end).max());
+        let Some((start, end)) = ends.filter(|_| !self.keeps_ours(sheet)) else {
+            return vec![self];
+        };
+        let has_break =
+            |it: Range<usize>| sheet.letters.get(it).is_some_and(|it| it.contains(&'\n'));
+        // Only a change that adds or deletes a break can be told of on either side of one.
+        let is_of_lines = |(_, it): &Change| it.text.contains('\n') || it.was.contains('\n');
+        let movable = self.ours.iter().filter(|it| is_of_lines(it));
+        let movable = BTreeSet::from_iter(movable.flat_map(|it| it.1.text.split_whitespace()));
+        let is_own = |it: &Change| {
+            let adds_lines = it.1.text.contains('\n');
+            let (mut words, ours) = (it.1.text.split_whitespace(), &self.ours);
+            match adds_lines {
+                true => {
+                    movable.is_empty()
+                        && !words.any(|it| ours.iter().any(|own| own.1.text.contains(it)))
+                }
+                false => !words.any(|it| movable.contains(it)),
+            }
+        };
+        let is_before = |it: &&Change| has_break(range_of(it).end..start) && is_own(it);
+        let is_after = |it: &&Change| has_break(end..it.0) && is_own(it);
+        let lead = self.theirs.iter().take_while(is_before).count();
+        let trail = self.theirs[lead..].iter().rev().take_while(is_after).count();
+        let after = self.theirs.split_off(self.theirs.len() - trail);
+        let before = Vec::from_iter(self.theirs.drain(..lead));
+        let ranges = || self.theirs.iter().map(range_of);
+        self.range = ranges().map(|it| it.start).fold(start, usize::min)
+            ..ranges().map(|it| it.end).fold(end, usize::max);
+        let apart = |theirs| Self { theirs, ..Self::default() };
+        vec![apart(before), self, apart(after)]
+    }
+
     /// Whether every suggestion of ours is among their changes.
     fn keeps_ours(&self, sheet: &Sheet) -> bool {
         let ours = Vec::from_iter(sheet.runs_of(&self.ours));
@@ -320,6 +431,10 @@ fn describe(Suggested { was, text, .. }: &Suggested) -> String {
 
 fn range_of((at, it): &Change) -> Range<usize> {
     *at..at + it.was.chars().count()
+}
+
+fn touch(one: &Change, other: &Change) -> bool {
+    other.0 <= range_of(one).end && one.0 <= range_of(other).end
 }
 
 fn is_of_words((_, it): &Change) -> bool {

@@ -6,6 +6,7 @@
 //! The export recorded which of those went out, and where, and the file is [held against that](departures).
 
 mod departures;
+mod looks;
 mod sheet;
 mod threads;
 
@@ -66,6 +67,9 @@ pub struct MarkedChange {
     /// As in a suggestion.
     formats: Option<Formats>,
     by: Claim,
+    /// Whether the file has some of it as settled text, and not as a tracked change.
+    #[serde(default)]
+    untracked: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -165,10 +169,16 @@ impl Markup {
             false => sheet.waiting_in(&then, root),
         };
         let news = Since::of(dossier, &then, (root, &sheet), self.exported);
+        let mut out = departures::Sent { all: &sent, ..Default::default() };
+        if self.exported {
+            out.withdrawn = sheet.fitting(among(&self.sent, dossier, withdrawn(dossier, &then)));
+            out.withdrawn.retain(|(at, it)| !news.known.contains(&sheet.gist(*at, it)));
+        }
         let mut known = news.known;
         known.extend(sheet.runs_of(&sent).map(|it| it.0));
         let mut changes = Vec::new();
-        for MarkedChange { at, delete, insert, formats, by } in self.changes {
+        for MarkedChange { at, delete, insert, formats, by, untracked } in self.changes {
+            out.untracked_by.extend(untracked.then(|| by.cleaned_name()));
             let positions = at..at.saturating_add(delete);
             let suggested = checked(Suggested {
                 formats: suggested_formats(formats),
@@ -180,7 +190,7 @@ impl Markup {
         }
         let mut departures = Vec::new();
         if self.exported {
-            let compared = departures::compare(dossier, (root, &sheet), &sent, changes)?;
+            let compared = departures::compare(dossier, (root, &sheet), &out, changes)?;
             (changes, departures, plan.known) =
                 (compared.changes, compared.departures, compared.known);
         }
@@ -220,6 +230,15 @@ fn among<T>(
     sent.iter()
         .filter_map(|it| Some((it.from as usize..it.to as usize, all.remove(&it.op)?)))
         .collect()
+}
+
+/// The wordings of an earlier version that neither wait nor have been accepted.
+fn withdrawn<'a>(dossier: &Dossier, then: &View<'a>) -> Vec<(Op, &'a Suggested)> {
+    let mut all = then.every_suggestion();
+    let waits = BTreeSet::from_iter(dossier.suggestions().iter().map(|it| it.op));
+    let accepted = BTreeSet::from_iter(dossier.now().accepted_since(Op(0)));
+    all.retain(|(op, _)| !waits.contains(op) && !accepted.contains(op));
+    all
 }
 
 /// The suggestions that a file may have though they did not go out in it.

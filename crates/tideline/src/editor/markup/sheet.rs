@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use tideline_core::{Char, Dossier, Op, Suggested, View};
+use tideline_core::{Attribute, Char, Dossier, Op, Spans, Suggested, View};
 
 /// Whitespace that a change begins or ends with can be told of in several ways. It is moved back so far at most.
 const SLID_CHARS: usize = 4096;
@@ -35,13 +35,34 @@ pub(super) struct Sheet {
     pub chars: Vec<Char>,
     pub letters: Vec<char>,
     pub positions: HashMap<Char, usize>,
+    formats: Spans,
 }
 
 impl Sheet {
     pub fn of(view: &View, root: Char) -> Self {
         let chars = Vec::from_iter(view.shown_chars(root).flatten());
         let positions = chars.iter().copied().zip(0..).collect();
-        Self { chars, letters: crate::editor::chars_of(view, root), positions }
+        Self {
+            chars,
+            letters: crate::editor::chars_of(view, root),
+            positions,
+            formats: view.spans(root),
+        }
+    }
+
+    /// Slot `n + 1` is the letter at position `n`.
+    pub fn value_at(&self, attribute: Attribute, slot: usize) -> &str {
+        let Spans { values, spans } = &self.formats;
+        let before =
+            spans.partition_point(|it| (it.attribute, it.slots.end as usize) <= (attribute, slot));
+        let span = spans.get(before).filter(|it| it.attribute == attribute);
+        span.filter(|it| it.slots.start as usize <= slot).map_or("", |it| &values[it.value])
+    }
+
+    /// The style of the line that a position is in.
+    pub fn style_at(&self, at: usize) -> &str {
+        let newline = self.letters.get(..at).unwrap_or_default().iter().rposition(|&it| it == '\n');
+        self.value_at(Attribute::PARAGRAPH, newline.map_or(0, |it| it + 1))
     }
 
     /// Those of some suggestions whose words are where they are said to be.
