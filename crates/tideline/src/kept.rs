@@ -88,8 +88,7 @@ where
                 if is_lost.load(Ordering::Relaxed) && stored == Found::Damaged {
                     records.put(record::LOST.of(&name), &[])?;
                 }
-                write(&records, record, &after)?;
-                _ = witness(&records, record);
+                set(&records, record, &after)?;
             }
             if **shown.borrow() != after {
                 shown.send_replace(Arc::new(after));
@@ -123,11 +122,17 @@ fn find(records: &Records, record: Record) -> Result<Found, Problem> {
     })
 }
 
-/// Notes that a record has been written.
-fn witness(records: &Records, record: Record) -> Result<(), Problem> {
+/// Writes the record of a [`Kept`], so that it is missed if it vanishes.
+pub(crate) fn set(
+    records: &Records,
+    record: Record,
+    value: &impl Serialize,
+) -> Result<(), Problem> {
+    write(records, record, value)?;
     let name = record.to_string();
-    if !records.contains(record::KEPT.of(&name))? {
-        records.put(record::KEPT.of(&name), &[])?;
+    if !records.contains(record::KEPT.of(&name)).unwrap_or(true) {
+        // The value is saved all the same, and the next write tries again.
+        _ = records.put(record::KEPT.of(&name), &[]);
     }
     Ok(())
 }

@@ -87,15 +87,15 @@ impl Homecoming {
     pub fn record(self, records: &Records) -> Result<(), Problem> {
         let Known { is_used, card, strikes, .. } = self.known;
         if card.is_some() {
-            kept::write(records, record::STRIKES, &Strikes::of(strikes))?;
-            kept::write(records, record::KEY_CARD, &OwnCard { card, ..OwnCard::default() })?;
+            kept::set(records, record::STRIKES, &Strikes::of(strikes))?;
+            kept::set(records, record::KEY_CARD, &OwnCard { card, ..OwnCard::default() })?;
             if !is_used {
                 records.remove(record::RECOVERED)?;
             }
         }
         let mut sources: Sources = kept::read(records, record::SOURCES)?;
         sources.remember(self.source).is_all_wanted = true;
-        kept::write(records, record::SOURCES, &sources)
+        kept::set(records, record::SOURCES, &sources)
     }
 }
 
