@@ -59,7 +59,8 @@ pub(crate) fn seal(home: &Home) -> Result<Rescue, Problem> {
         // The earlier name is never absent from both.
         record(home, earlier.as_ref().map_or(&name, |it| &it.name))?;
         home.public_records().put(ENTRY_RECORDS[1], &name)?;
-        home.public_records().put(record::SEALED_BY.of(&String::from_utf8_lossy(&name)), &[])?;
+        home.public_records()
+            .put(record::KEYCHAIN_ENTRY.of(&String::from_utf8_lossy(&name)), &[])?;
     }
     let rescue = home.seal(&passphrase)?;
     // The phrase must be shown whatever comes of this, and the next unlocking mends the home's own.
@@ -104,8 +105,8 @@ fn record(home: &Home, name: &[u8]) -> Result<(), Error> {
 fn unmark_all_but(home: &Home, name: &[u8]) -> Result<(), Error> {
     let records = home.public_records();
     let mut others =
-        records.suffixes(record::SEALED_BY)?.into_iter().filter(|it| it.as_bytes() != name);
-    others.try_for_each(|other| records.remove(record::SEALED_BY.of(&other)))
+        records.suffixes(record::KEYCHAIN_ENTRY)?.into_iter().filter(|it| it.as_bytes() != name);
+    others.try_for_each(|other| records.remove(record::KEYCHAIN_ENTRY.of(&other)))
 }
 
 /// The names in the records. One that the disk cannot read counts as damaged, if the other is good.
@@ -115,7 +116,7 @@ fn names(home: &Home) -> Result<Vec<Vec<u8>>, Error> {
         [first, second] => first?.into_iter().chain(second?).collect(),
     };
     names.dedup();
-    let marked = home.public_records().suffixes(record::SEALED_BY).unwrap_or_default();
+    let marked = home.public_records().suffixes(record::KEYCHAIN_ENTRY).unwrap_or_default();
     let more =
         Vec::from_iter(marked.into_iter().map(String::into_bytes).filter(|it| !names.contains(it)));
     names.extend(more);

@@ -136,7 +136,7 @@ pub const KEYCHAIN: Record = Record::fact("keychain");
 
 /// By that name: nothing. Unpacking an earlier copy over the home overwrites [`KEYCHAIN`], and not this.
 /// If lost: after such an unpacking, it takes the recovery phrase.
-pub const SEALED_BY: Record = Record::durable("sealed-by-");
+pub const KEYCHAIN_ENTRY: Record = Record::durable("keychain-entry-");
 
 // Those of the home and of each dossier alike.
 
