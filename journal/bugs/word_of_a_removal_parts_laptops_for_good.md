@@ -4,6 +4,6 @@
 
 **Cause.** Serving goes by notices, and text by the graph. A revocation links everyone's latest edits, so it cannot be applied without them.
 
-**Not fixed.** The likely cure is a revocation that links only permissions and the work that it keeps. That changes the honest links, and what a removed person can be proved of her past. It has not been tried. Letting word change a verdict would let laptops with the same operations differ.
+**Not fixed.** A revocation that leaves out colleagues' long work [was tried](../thin-revocations.md). It cures this story and none of five like it, and denies the removed part of their past. Letting word change a verdict would let laptops with the same operations differ.
 
 **Test.** The story `stops/word_of_a_removal_parts_laptops_for_good` is expected to fail.
