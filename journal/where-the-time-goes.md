@@ -262,8 +262,8 @@ A colleague can have an edit before its author has the answer. **"Reaches all" m
 
 | Found | The measurement | So |
 |---|---|---|
-| Mail is much of a peer's work | The peak cost 1.8% of a core for each peer, and the outage 1.3% with the same typing but no removals. The largest functions looked up what labels name, and wrapped keys. | [Fewer visits](peak.md), and [cheaper lookups](loads.md) |
-| A hub's one writer was full | It was busy all the time whenever reads waited 1 to 4 s, which they did for 20 s of the rush and 25 s after a restart. The machine was half idle. | [Readers make the pages](word-lane.md) |
+| Mail is much of a peer's work | The peak cost 1.8% of a core for each peer, and the outage 1.3% with the same typing but no removals. The largest functions looked up what labels name, and wrapped keys. | [Fewer visits](the-peak.md), and [cheaper lookups](smaller-return.md) |
+| A hub's one writer was full | It was busy all the time whenever reads waited 1 to 4 s, which they did for 20 s of the rush and 25 s after a restart. The machine was half idle. | [Readers make the pages](waiting-for-hubs.md) |
 | Returns waited for those reads | Laptops with a full dossier and first call on the cores had loaded after 1.0 s of the rush, and caught up after 6.1. Only 2 gates of 52,651 were shut in the morning, and 211 at the peak. | Receive before every hub is heard |
 | The hubs were nearly full | 19,000 to 19,228 links each, of the 19,424 that 20,000 open files allow. That is also why the benchmark of 20,000 failed. | |
 

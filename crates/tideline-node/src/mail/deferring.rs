@@ -6,6 +6,7 @@
 
 use std::time::Instant;
 
+use tideline_core::Role;
 use tideline_net::{Change, Endpoint};
 use tokio::{
     sync::broadcast::{Receiver, error::RecvError},
@@ -16,7 +17,8 @@ use super::{route::Route, visiting::on_thread};
 use crate::{Peer, Summary, limits};
 
 /// Waits for a few seconds, unless no colleague is at a hub, one turns out to have nothing new, the user adds anything,
-/// or the hub's `changes` bring an alarm. A return that is short of cores waits longer, and even with no bookmark.
+/// or the hub's `changes` bring an alarm. A return that is short of cores waits longer, and even with no bookmark,
+/// unless it is an admin's.
 pub(super) async fn to_colleagues(
     peer: &Peer,
     endpoint: &Endpoint,
@@ -46,7 +48,9 @@ async fn while_they_may_bring_it(peer: &Peer, endpoint: &Endpoint, route: &Route
         return;
     };
     let is_returning = peer.state().network_since.is_some_and(|at| at.elapsed() < limits::RETURN);
-    let is_short = || is_returning && peer.is_short_of_cores();
+    // An admin may have a removal to leave.
+    let may_linger = is_returning && before.role != Some(Role::Admin);
+    let is_short = || may_linger && peer.is_short_of_cores();
     if !peer.is_roaming() || (route.read_bookmark(peer).is_none() && !is_short()) {
         return;
     }
