@@ -33,6 +33,12 @@ are of the day they were taken. [The alternatives](../alternatives/README.md) ca
 | [Opening](opening.md) | A snapshot of the tables themselves, old records left as bytes, and leases on memory for dossiers that open only to catch up |
 | [A full dossier in a fleet](full-dossiers.md) | Why it took a second to return, and three after a power cut: a snapshot that was never synced, and ids that were hashed again for every name |
 | [The return](return.md) | Where a returning laptop's time goes; most of a snapshot stays on the disk, and blind dials are rationed |
+| [A smaller return](smaller-return.md) | Smaller tables, snapshots that are renewed at a closing, and work that is not checked twice |
+| [The rush](the-rush.md) | What a return can put off while cores are short |
+| [The peak](the-peak.md) | A tree that holds still, removals that are sent once, and alarms that need no visit |
+| [Waiting for hubs](waiting-for-hubs.md) | Word of removals is read to its end in a lane of its own, and the hub's writer only writes |
+| [Revocations that link less](thin-revocations.md) | Why they do not make a removal take effect whole |
+| [Leads on lost work](leads-on-lost-work.md) | Which were real, and what was done |
 | [Trying to break the dialled return](breaking-the-return.md) | A leak past a bar, a fork that passes for its twin, and what held |
 | [Storage](storage.md) | Blocks in SQLite, cut into pieces that can be found again without it |
 | [Exhibits](exhibits.md) | A setting names an encrypted file, which is fetched on demand from one holder at a time |

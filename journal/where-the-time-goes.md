@@ -277,3 +277,64 @@ Machines differ more than builds do, so the old and the new build play the same 
 
 1. What do the changes gain at full size, for the crowded laptops and for those with a core of their own?
 2. Does the new build keep every promise with real hubs' crowds, power cuts and a split?
+
+## The sixth and seventh runs: `146b7e65` and `d1202420`
+
+`tideline-lab fleet --seed 640217 --waking-s 60 --roomy 38`, on 163 machines of eight cores and six hubs, with the faults of the earlier runs. Each build was run once, the old one first. The hosts stole 4 to 6% of the crowded machines' time from the old, and 4 to 5% from the new.
+Reports: [old](fleets/sixth.jsonl), [new](fleets/seventh.jsonl). **In both, none of 103,000 acknowledged edits was lost, exactly the removed were out, and all 3,001 dossiers ended with one digest.**
+
+| Seconds | Everyone, at 40 to a core: before | After | With a core each: before | After | Limit | Target |
+|---|---|---|---|---|---|---|
+| An edit reaches all at the brief's peak: median; p99 | 0.30; 1.75 | 0.27; 1.75 | 0.42; 1.6 | 0.34; 1.0 | 0.25 | 2 |
+| At ten times that | 1.15; **30** | 0.72; **34** | 0.76; **3.0** | 0.57; 1.5 | 0.25 | 2 |
+| During the rush | 1.35; **27** | 0.43; **14** | 0.36; **4.6** | 0.37; 1.05 | 0.25 | 2 |
+| All enforce a removal at ten times the peak | 0.65; **25** | 0.40; **19** | | | 0.25 | |
+| **The rush: half; 90%; the last** | 4.8; **7.9**; **33** | 3.2; **5.6**; **19** | 4.4; **5.5**; 5.8 | 0.98; 1.4; 4.4 | 1 | 2 at 90%; 10 |
+| A return at ten times the peak, with a hub lost | 1.3; 4.4; **35** | 0.50; 1.2; **23** | 2.9; 5.3; **10.9** | 0.67; 0.88; 1.2 | 0.5 | |
+| A return after the power cut | 5.4; 8.2; **16** | 3.9; 6.1; 9.2 | 3.0; 4.2; 4.3 | 0.82; 1.3; 1.35 | 1 | |
+| Laptops of the rush that took over ten seconds | 419 | 68 | 0 | 0 | | 0 |
+
+The sample is the second busiest dossier, with 53 to 67 traced edits in a phase, so its p99 is its worst. It had 86 laptops in the rush, each with a full dossier. Their other dossiers' colleagues were crowded, and the hubs were everyone's.
+An edit's limit is an estimate: four hops down a tree of 210, at a mean of 35 ms on the line and a few in a sync, and one more for the unluckiest.
+
+| The rush | Processor, ms | Computing; waiting for a core; on disk; waiting for others, % | API answers; text is read; caught up, mean s |
+|---|---|---|---|
+| First nine tenths, before | 185 | 3; **73**; 7; 17 | 1.3; 2.7; 4.4 |
+| After | 140 | 4; **76**; 10; 10 | 1.0; 2.1; 3.0 |
+| The last tenth, before | 554 | 4; **69**; 10; 16 | 2.9; 6.3; 10.0 |
+| After | 418 | 4; **80**; 11; 4 | 2.0; 5.0; 7.1 |
+| With a core each, before | 1,163 | 26; 3; 1; **69** | 0.04; 0.23; 4.1 |
+| After | 706 | **49**; 11; 5; 35 | 0.03; 0.19; 1.1 |
+
+**What gained.** With a core of its own, a laptop had mostly waited for its hubs and for its first partners. Hubs' reads at the peak waited 2 to 4 s, and now 2 ms. In the rush they waited up to 4.5 s, and now up to 0.3.
+The changes went in together, so this run does not divide the gain. Their pages do, on one machine: [hubs](waiting-for-hubs.md), [the peak](the-peak.md), [the rush](the-rush.md) and [the return](smaller-return.md).
+
+**What did not.** A running peer costs nearly what it did: 0.83% of a core in the morning where it took 0.85, and 1.62 at the peak where it took 1.79. The crowded peak's p99 is no better.
+
+### Why the last were last
+
+| The hundred slowest edits, after; mean s until | Saved | One has it | Half | Nine tenths | All | The last laptops |
+|---|---|---|---|---|---|---|
+| The brief's peak | 0.01 | 0.06 | 0.27 | 0.41 | 1.3 | Spread out |
+| Ten times that | 0.15 | 0.20 | 0.69 | 0.96 | 30 | **All on one machine,** which lost 60% of its time to its host for 35 s |
+| The rush | 0.29 | 0.41 | 0.88 | 2.2 | 12 | 99 on two machines with 10% idle. For 68, the last laptop had just opened. |
+
+| An edit reaches all at ten times the peak, p99 s, leaving out the worst | No machine | One | Two | Four |
+|---|---|---|---|---|
+| Before | 30 | 23 | 9.8 | 6.8 |
+| After | 34 | 8.6 | 5.8 | 4.5 |
+
+The hundred slowest returns of the rush spent 80% of their time waiting for a core, and 76 were on three machines. So of the crowded p99 at the peak, 1.5 s is the program's on a laptop's own core, about 3 s more is ordinary crowding, and the rest is the worst few machines.
+
+### What stands in the way now
+
+| Missed | The measurement | What it would take |
+|---|---|---|
+| The crowded peak's p99 | The peers' cores are two thirds busy on average, so a machine that loses over a third falls behind until the typing stops. Members of the busiest dossier there were 13,000 operations behind, with open gates, and knew of a removal only by its word. | Fewer frames: four in five are summaries and places. A starved peer also spends [30 to 60% of its thread on visits](the-peak.md#what-stands-in-the-way). |
+| The crowded rush | 140 ms for each of twelve laptops on a core is 1.7 s, beside running peers that take four tenths of it. The limit is 30 ms. | [Fewer packets and page faults](the-rush.md#what-stands-in-the-way). Two seconds at 90% needs about a third of today's cost. |
+| Hubs after a restart or a split | Long replies waited 6 to 10 s for their leases, while word and short reads did not | Not worked on |
+| Hubs are nearly full | Up to 19,283 links of 19,424 | More files, or a seventh hub |
+
+**A fault of the rig remains, in every run so far.** A replica counts as having its history once it holds as many operations as the dossier has edits. But a history has about 7% more operations than edits, so one that lacks 1% passes.
+Any later edit proves that the history came, so this matters only where nobody had typed before the laptop opened: 54% of the morning's returning replicas, 8% of the peak's and 0.2% of the rush's. Those were timed only until they had loaded.
+**The morning's returns are therefore too good,** and are left out above. The sample's dossier is always being typed in.

@@ -83,7 +83,7 @@ pub(crate) const RESERVED_FROM_WORD_BYTES: u64 = QUOTA_BYTES / 16;
 pub(crate) const RESERVED_FROM_LOST_WORK_BYTES: u64 = QUOTA_BYTES / 4 * 3;
 /// The most, by size, of what nobody may need, such as someone else's excluded work, that is posted with what is needed.
 pub(crate) const OPTIONAL_SIZE: u64 = MIB as u64;
-/// A dossier with more members than this is a crowd, in which [chores](crate::duty) are shared out.
+/// A dossier with more members than this is a crowd, in which chores are shared out.
 pub const FEW_MEMBERS: usize = 8;
 /// In a crowd, more than this of others' work, by size, is a backlog, which only one member posts.
 pub(crate) const BACKLOG_SIZE: u64 = 64 * KIB as u64;

@@ -8,7 +8,7 @@ use super::{
     evidence::{Evidence, Trace},
     waits,
 };
-use crate::fleet::{Person, SECOND, Time, record::CaughtUp};
+use crate::fleet::{Person, SECOND, Time};
 
 const SLOWEST: usize = 100;
 /// The machines that are named: those with the most of the slowest.
@@ -44,12 +44,8 @@ pub fn returns(evidence: &Evidence, span: &Range<Time>) -> Option<Value> {
     let mut returns = Vec::from_iter(evidence.returns.iter().filter(|it| span.contains(&it.at)));
     returns.sort_by_key(|it| Reverse(it.delay));
     returns.truncate(SLOWEST);
-    let awaited_an_edit =
-        |it: &&&CaughtUp| it.had_history.is_some_and(|had| had + SECOND < it.delay);
     Some(json!({
         "laptops": waits::describe(evidence, &returns)?,
-        "had_history": mean(&returns, |it| it.had_history.unwrap_or(it.delay)),
-        "then_awaited_a_recent_edit": returns.iter().filter(awaited_an_edit).count(),
         "machines": machines(evidence, span, returns.iter().map(|it| it.person)),
     }))
 }
