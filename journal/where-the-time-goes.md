@@ -309,7 +309,14 @@ An edit's limit is an estimate: four hops down a tree of 210, at a mean of 35 ms
 **What gained.** With a core of its own, a laptop had mostly waited for its hubs and for its first partners. Hubs' reads at the peak waited 2 to 4 s, and now 2 ms. In the rush they waited up to 4.5 s, and now up to 0.3.
 The changes went in together, so this run does not divide the gain. Their pages do, on one machine: [hubs](waiting-for-hubs.md), [the peak](the-peak.md), [the rush](the-rush.md) and [the return](smaller-return.md).
 
-**What did not.** A running peer costs nearly what it did: 0.83% of a core in the morning where it took 0.85, and 1.62 at the peak where it took 1.79. The crowded peak's p99 is no better.
+**What did not.** A running peer costs nearly what it did: 0.83% of a core in the morning where it took 0.85, and 1.62 at the peak where it took 1.79. **No gain can be claimed in the crowded edits' p99,** at the peak or in the rush, since one or two machines decide it.
+
+**Someone who wrote none of the code** rebuilt the plan from the seed, and checked both runs with a script of their own. They found no breach, and the same figures. They added:
+
+- Stolen time does not explain the faster returns. On machines that lost under 3%, the rush's median fell from 4.5 s to 3.0.
+- The peak's medians hide the crowded full dossiers, whose own were 17 s and then 13. Sixty and 25 of the peak's times are lower bounds.
+- Without the two worst machines before and the worst one after, the edits' p99 went from 9.8 s to 8.6 at the peak, and from 12.4 to 14.2 in the rush.
+- In one full dossier, [thirteen laptops ended with trouble at a hub](bugs/honest_member_uses_up_a_hubs_day.md), which the report does not show.
 
 ### Why the last were last
 
