@@ -345,3 +345,19 @@ The hundred slowest returns of the rush spent 80% of their time waiting for a co
 **A fault of the rig remains, in every run so far.** A replica counts as having its history once it holds as many operations as the dossier has edits. But a history has about 7% more operations than edits, so one that lacks 1% passes.
 Any later edit proves that the history came, so this matters only where nobody had typed before the laptop opened: 54% of the morning's returning replicas, 8% of the peak's and 0.2% of the rush's. Those were timed only until they had loaded.
 **The morning's returns are therefore too good,** and are left out above. The sample's dossier is always being typed in.
+
+## Two hundred peers, on a quiet machine
+
+`146b7e65` and `7c5f51d2` took turns on a machine that ran nothing else, with the seeds 90311, 90312 and 90313 and [the manual's command](../docs/SCALE.md#one-machine). No promise was broken. The new build's second run waited 12 s for its host's cores, and the old one's third 4.5 s.
+
+| Seconds, by seed | Before | After | Target |
+|---|---|---|---|
+| An edit reaches all in the morning, p99 | 0.98; 1.05; 1.03 | 0.83; 1.28; 1.23 | |
+| At the peak, median | 2.9; 0.58; 0.34 | 0.29; 0.91; 0.30 | |
+| At the peak, p99 | 14.0; 7.8; 5.4 | **3.8**; **5.9**; 1.7 | 2 |
+| All enforce a removal at the peak, at worst | 10.2; 5.4; 4.0 | 3.0; 5.3; 0.9 | |
+| The rush: half | 8.7; 9.3; 8.6 | 6.1; 5.0; 8.2 | |
+| The rush: the last | 10.7; 11.7; 11.0 | 8.5; 6.5; 10.6 | |
+| A peer at the peak, % of a core | 2.7; 2.8; 2.8 | 2.6; 2.7; 2.8 | |
+
+The cores are full at the peak with either build, which is [what stands in the way](the-peak.md#what-stands-in-the-way).
