@@ -361,3 +361,22 @@ Any later edit proves that the history came, so this matters only where nobody h
 | A peer at the peak, % of a core | 2.7; 2.8; 2.8 | 2.6; 2.7; 2.8 | |
 
 The cores are full at the peak with either build, which is [what stands in the way](the-peak.md#what-stands-in-the-way).
+
+## One laptop
+
+`bench whole-laptop --seed 77120 --jobs 3`, with 12 trials dialled and 9 through a hub. The two release builds ran at the same time, on twelve cores each. The quiet machine could not run this benchmark.
+
+| Median; worst | Dialled: before | After | Through a hub: before | After | Limit |
+|---|---|---|---|---|---|
+| On screen, s | 0.77; 1.20 | 0.80; **1.08** | 1.40; 2.08 | 1.29; **2.07** | 0.5 and 1.25 |
+| Until then, mean ms: computing; waiting for the line | 707; 81 | 512; 219 | 978; 419 | 650; 669 | |
+| Processor time in all, s | 2.1; 2.6 | 1.6; 1.8 | 2.8; 3.8 | 2.0; 2.9 | |
+| Peak memory, MB | 309; 331 | **254; 265** | 354; 385 | **271; 292** | |
+
+A quarter less is computed, but **the screen is no sooner right,** since the laptop now waits for the line instead. [That](smaller-return.md#what-stands-in-the-way) is what stands in the way.
+[A longer run](figures-of-0.4.0.md), of `d2e6c0ca`, had 100 and 75 trials.
+
+## After the changes
+
+The outside check of promises played 65 runs of all 32 profiles, with [one breach of the program's](bugs/restored_laptop_lacks_a_mark.md). Eight more of the audit's storms, with no hub, broke nothing.
+The attacks and the audit were run only after all the changes had been merged, and not after each.

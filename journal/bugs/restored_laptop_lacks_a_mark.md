@@ -4,6 +4,6 @@
 
 **How it showed.** Nine laptops had one digest and one text. Eight listed twelve marks. The ninth, which had been restored from a bundle, lacked the mark of a moved passage.
 
-**Cause.** Not traced.
+**Cause.** Not traced. Six more runs of that profile with power cuts, one with the same seed, were clean on each of `146b7e65` and `7c5f51d2`. So it is not known whether the changes for speed brought it.
 
 **Test.** None.
